@@ -2,23 +2,28 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/machines/step bench/machines/judge bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
+SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/machines/step bench/machines/judge bench/machines/gate bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml) $(BUILD)/end-to-end-large.xml
 # The longest test starts first.
 END_TO_END := tests/nova tests/kvm tests/checker tests/defects tests/e2e tests/lab
-# How many end-to-end tests run at once: one for each so many cores, if it can have 3 GiB.
+# How many end-to-end tests a stage runs at once: one for each so many cores, if it can have 3 GiB.
 labs = $(shell awk -v most=$$(($$(nproc) / $1)) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
          if (labs > most) labs = most; print labs ? labs : 1 }' /proc/meminfo)
 LABS ?= $(call labs,4)
-# The long tests have small labs, which use one or two cores each.
-SMALL_LABS = $(if $(filter file,$(origin LABS)),$(call labs,8 * 3),$(LABS))
+SMALL_LABS = $(if $(filter file,$(origin LABS)),$(call labs,2),$(LABS))
+# Few, or they would take every core before the emulated KVM host has asked for its own.
+LARGE_LABS = $(call labs,16)
+# Each lab, and each run of ctest, waits here for cores of its own. So stages may run at once.
+CORES = $(abspath $(BUILD))/cores
+CTEST_CORES = $(shell awk -v all=$$(nproc) 'BEGIN { print (all > 32 ? int(all / 4) : all > 8 ? 8 : all) }')
 # Two makes may run at once, and ninja has no lock of its own.
 CMAKE_BUILD = flock $(BUILD) cmake --build $(BUILD)
 # Each names its report after the target that runs it. Most of ctest's time is spent waiting.
-CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) / 2 + 2))
+CTEST = tests/own_cores.py run $(CORES) $(CTEST_CORES) $@ \
+        ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($(CTEST_CORES) / 2 + 2))
 # With loadgroup the tests are handed out singly, so that no lab is left with a queue of long ones.
-PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadgroup \
+PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadgroup --own-cores=$(CORES) --stage=$@ \
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
@@ -63,7 +68,7 @@ test:
 	@tools/install-packages build test qemu
 	@rm -f $(REPORTS)
 	@$(MAKE) test-programs
-	@$(MAKE) --keep-going lint unit end-to-end; status=$$?; tools/count-tests $(REPORTS); exit $$status
+	@$(MAKE) --keep-going end-to-end unit lint; status=$$?; tools/count-tests $(REPORTS); exit $$status
 
 # All the tests that `make test` leaves out: those with the label or the marker "long".
 test-long:
@@ -78,6 +83,8 @@ test-programs: configure
 all-programs: configure
 	@tools/install-packages test qemu kvm tidy
 	$(CMAKE_BUILD) --target all linux-guest kvm-host tests
+	@# ctest writes its lists of tests when it first runs, which two of them must not do at once.
+	ctest --test-dir $(BUILD) --show-only | tail -1
 
 unit: test-programs
 	$(CTEST) --label-exclude long
@@ -94,17 +101,16 @@ end-to-end-long: kvm-host
 	@tools/install-packages test
 	$(PYTEST) -n $(SMALL_LABS) -m 'long and not (large or known_issue or slow)'
 
-# The kernel gives each lab the same share of the cores, and these need more than the others leave.
 end-to-end-large: test-programs
-	$(PYTEST) -n $(LABS) -m 'large and not (known_issue or slow)'
+	$(PYTEST) -n $(LARGE_LABS) -m 'large and not (known_issue or slow)'
 
 # The tests that are expected to fail. Each shows an entry of docs/known-issues.md.
 known-issues: test-programs kvm-host
 	$(PYTEST) -n $(SMALL_LABS) -m 'known_issue and not slow' -rX
 
-# Upgrades clusters of the releases with protocols 5, 6 and 7, which it builds from git's history.
+# Upgrades clusters of the releases with protocols 5 to 8, which it builds from git's history.
 # With STORED=tests/upgrade it renews the files from which tests/e2e/test_upgrade.py starts.
-OLD_BINS = $(foreach commit,3253054 872b4a4a 67402373,$(BUILD)/releases/$(commit)/build/bin)
+OLD_BINS = $(foreach commit,3253054 872b4a4a 67402373 b2a3326a,$(BUILD)/releases/$(commit)/build/bin)
 $(BUILD)/releases/%/build/bin/gangwayd: | configure
 	tests/upgrade/build-release $* $(BUILD)/releases/$*
 test-upgrade: END_TO_END := tests/e2e/upgrade_live.py tests/e2e/upgrade_orders.py
@@ -130,7 +136,7 @@ lint: build
 	@echo clang-format-19 --dry-run ...; clang-format-19 --dry-run --Werror $(SOURCES)
 	tools/check-layers
 	@for each in tests/planted/*.patch bench/variants/*.patch; do patch -sp1 -F0 --dry-run <$$each || exit; done
-	black --quiet --check --diff $(SCRIPTS)
+	tools/black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)
 	tools/check-types
 
@@ -140,7 +146,7 @@ tidy: build
 
 format:
 	clang-format-19 -i $(SOURCES)
-	black --quiet $(SCRIPTS)
+	tools/black --quiet $(SCRIPTS)
 
 clean:
 	rm -rf $(BUILD)

@@ -14,6 +14,9 @@ target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)
 add_executable(bench-calls EXCLUDE_FROM_ALL limits/calls.cc)
 target_link_libraries(bench-calls gangway_ca jemalloc)
 
+add_executable(bench-grants EXCLUDE_FROM_ALL limits/grants.cc)
+target_link_libraries(bench-grants gangway_rack memory_ledger jemalloc)
+
 add_executable(bench-own-or-library EXCLUDE_FROM_ALL limits/own_or_library.cc)
 target_link_libraries(bench-own-or-library gangway_base)
 
@@ -24,7 +27,7 @@ target_link_libraries(bench-vault-restart gangway_agent memory_ledger GTest::gmo
 
 file(GLOB model_sources CONFIGURE_DEPENDS drain_model/*.cc)
 add_executable(bench-drain-model ${model_sources})
-target_link_libraries(bench-drain-model gangway_placement gangway_rack CLI11::CLI11)
+target_link_libraries(bench-drain-model gangway_control gangway_rack CLI11::CLI11)
 add_dependencies(tests bench-drain-model)
 add_test(NAME finite_hosts_fill_the_uplink
          COMMAND bench-drain-model --at-most 1.15 ${PROJECT_SOURCE_DIR}/scenarios/true-size.toml

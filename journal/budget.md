@@ -131,3 +131,27 @@ Nothing changes below about 12 Mbps or above 87. Longer grants would save more, 
 
 Each copy of a call to the ledger needs a grant, or room in its host's share, which includes handshakes. Handovers, elections and check-ins go first, and a third is theirs alone. Small calls use another third first.
 Beyond that, calls use the share only while they get no grant. A request that is larger than the share leaves slowly, and such a reply comes in pieces. A host's list of guests crosses again only if it has changed.
+
+## What a grant's own messages are charged
+
+Each grant was charged 400 bytes each way. Once releases rode with the next ask they cost about half of that, and the rest was lost to pages. At a full rack's lowest cap, 7 Mbps, 52.1% can be granted, and each grant is 8 KiB.
+The fullest second of three then had 49.5 to 50.2% of the cap, in four samples. With fees that follow the kernel's count for the leaders' connection it has 51.3 to 51.8%.
+Larger grants would save more, but a paused guest would wait for each. Raising the lowest cap would refuse commands that release 0.2.0 accepts.
+
+## Bytes that queue in sockets
+
+On [separate machines](separate-machines.md#twenty-domains-a-host) a full uplink carried 94% of its cap. The receiving rack's budget was the one that ran out: 3 to 5% of it was held, and 2% more was charged for overdue bytes.
+**A wrong guess: that those were retransmissions.** TCP sent only 0.02% of its segments again. A move got several frames' grants at once, and they waited in its sockets.
+
+The settings took turns of 4 s within one drain at 4.7 Gbps. Each figure is a share of the budget, as the mean of 12 to 15 seconds.
+
+| | granted | held | charged | no ask waited |
+|---|---|---|---|---|
+| before | 88.3% | 5.4% | 2.4% | 18% |
+| a grant is released in parts | 93.0% | 3.7% | 2.0% | 5% |
+| **and a move holds only about 15 ms of its own speed** | 94.6% | 2.3% | 0.3% | 15% |
+| and no grants in stock, each of 300 kB at most | 87.2% | 1.9% | 0.3% | 51% |
+| in parts, with no stock, and a bucket that fills 5% faster | 92.6% | 3.5% | 1.9% | 10% |
+
+The kept limit grows with the uplink's idle share and with the asks' travel, so that it leaves a long path or an ample cap alone. With it, a calm stretch on other machines had 98% granted.
+A tighter limit, a faster bucket and no stock were tried again there, and none stood out from the noise: 90 to 94% over the whole drain, against 93%. No whole drain was timed with and without the limit on the same machines.

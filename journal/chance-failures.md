@@ -270,3 +270,33 @@ In `check_of_the_hook_kills_a_starting_libvirtd` it holds libvirtd in the write 
 `kill_libvirtd_in_prepare()` gave strace a path from outside libvirtd's mount namespace. So nothing matched, and its polling still raced. It now gives libvirtd's own path, and waits until strace reports the stop.
 
 `loser_undefines_before_a_returned_domains_source_reports.py` read each host's definition while the source was rightly undefining its own. It now demands the second disk on the destination.
+
+## A store whose lead moved in a burst of writes
+
+`test_a_member_that_is_up_to_date_gets_a_burst_within_the_reserve` failed once in CI, whose output was lost. It passed 24 times of 24 on an idle disk, with and without busy cores.
+Beside two writers that synced up to 650 MB at a time, it failed in 1 of 10 runs, and the store's lead moved in at least two more.
+
+In that run the leader's supervisor found its syncs ten times as slow as another's, and handed the lead on, as it is meant to. etcd drops writes until the successor has the whole log, and the burst kept that one behind for 2 s.
+Gangway's own client repeats such a write. The test used `etcdctl`, which does not, so the test was wrong. It now repeats a dropped write, and its bounds are unchanged.
+
+A second race was found by timing the test. The supervisors look for the limit twice a second, and the burst began as little as 0.69 s after that was stored. They now log when the limit begins, and the test waits for that.
+
+## An audit that could skip the guest's own check
+
+`test_the_audit_finds_one_lost_write` failed once in CI: the lab found the lost write in the file, but the guest had not reported it.
+The lab counted a guest's reports, then asked it to read everything back, and waited for two more. A report that came between the count and the question was one of the two, so neither had to follow the read.
+The lab now counts after it has asked. That also closes a gap in every audit of a scripted guest's memory.
+
+## A processor too fast for `qemu-img`
+
+Two tests failed with "Unable to get accurate CPU usage" as they made an encrypted image. `qemu-img` times 32,768 rounds of its hash, and gives up if the kernel has counted no time for them.
+With SHA-256 in hardware they can end within one tick: 1 of 40 tries failed so. The tests now ask for SHA-512, with which none of 40 did.
+
+## Found by comparing times, and by repeating the short tests
+
+One test waited in vain in CI, for [a member of the store that was sent copies](bugs/returned-member-is-sent-copies.md). In the runs that passed, the same defect only made it slower.
+So we compared each test's time in two runs, and that found [huge pages that stayed split](bugs/huge-pages-stay-split-after-one-refusal.md).
+
+The 1,120 C++ tests that take under a second were then run 15,816 times, four at once on two cores. One run failed: `SecondTryTest.AColleagueWhoTakesItOverLeavesTheCordonOfTheFirst`.
+It writes guests straight into the store, in a cordoned rack, and its roll began before the coordinator's cache had them. It now waits for the cache, as do four other tests that add guests in that way.
+That cause was found by reading its log: the failure did not recur in 60 runs of both its cases.

@@ -53,4 +53,6 @@ Half of `domains` (8 guests, two hosts into two) at 10 Gbps on 16 cores. One run
 | it sends over 100 MB/s | many small daemons on shared cores would pay bytes and free nothing. This is reasoned, not measured |
 | zstd at the full cap would take over a quarter of its cores | busy guests make every job wait. At 2 Gbps the 24 Linux guests sent 0.79 GB, for a floor of 0.45 |
 
+A host that sends over 600 MB/s now steps down without the second sign: see [data-path.md](data-path.md).
+
 With a full cap nothing changes: the same half at 1 Gbps sent 1.055 times the floor's bytes, and `872b4a4a` sent 1.052 at 10 Gbps.

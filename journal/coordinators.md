@@ -62,7 +62,7 @@ there before, they are not known as resends: see [resends.md](resends.md#copies-
 An independent review drained the rack of one member of the store, switched it off, and drained the next. It was told
 "safe", and the store lost its majority. The only guard ran at the request, and counted only open drains.
 
-The guard is now part of "safe" itself (`control/store_quorum.h`), and the request and the dry run ask the same question.
+The guard is now part of "safe" itself (`control/fleet/store_quorum.h`), and the request and the dry run ask the same question.
 
 - *Which members were drained earlier?* Finished drains are [forgotten](collected-records.md), so the answer comes from the
   cordons: a host that is cordoned and empty may be switched off at any moment.

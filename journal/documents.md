@@ -56,3 +56,35 @@ Eight pages had 22,000 words, since each fix had added its rule and its numbers.
 are at the end of their subjects' entries here. Half the length would have cost limits that an operator must know, so the notes stopped at about 14,000 words.
 
 Two things had become false. The source tree had libvirt under `src/guest/`. And `store.md` still told how domains are restarted after an acceptance, although Gangway restarts none.
+
+## A manual for operators
+
+**Problem.** An independent reader, who tried 0.2.0 as an operator would, could not follow many sentences, and distrusted the product for its README. Limits filled 39% of that page,
+with rare races beside "it copies no disks". The drain guide showed one line of output. No page covered an emergency, a tenant's complaint or a whole recovery.
+Earlier cuts had made the sentences short by leaving out their subjects. `docs/` had 35,400 words, against a limit of 32,000, and plain words take more room.
+
+| option | why not |
+|---|---|
+| shorten the sentences again | that made the riddles |
+| delete the design notes | they hold limits that an operator must know, such as the lowest cap |
+| **keep what an operator sees or does, and move the rest to its own readers** | chosen |
+
+| moved | to |
+|---|---|
+| emulated guests' images, replicas and restarts, and the log of arrivals. No package has those guests | [lab/emulated-guests.md](../lab/emulated-guests.md), and the lab's README |
+| thresholds, quotas and mechanisms | [exact-rules.md](exact-rules.md) |
+| the upgrade from protocols 5 and 6 | the changelog, beside its steps |
+| the single changes of 0.3.0 | [changes-of-0.3.0.md](changes-of-0.3.0.md) |
+
+The examples come from `scenarios/guides.toml`, on two cores of a busy machine. Most such runs had pauses over the limit, so the examples are no measurements.
+
+**What running the guides found.**
+
+- Just after `confirm-off`, the advice for a half-moved domain named a host "where it runs". That was the destination's empty QEMU. It is fixed.
+- The old page said to "keep the lost host from starting" a domain, but not how. A host whose XML and autostart link were removed while it was off started nothing. For a domain that was left there, it started a second copy, and `status` said `RUNS TWICE`.
+  The lab has no systemd, so the boot into `rescue.target` was not tried.
+- `set-max-pause` does not reach a move that is open. The emergency guide says so.
+
+**A first reader** then followed the guides in the lab, through a drain, an emergency, a complaint and a dead host. Each worked as written, but the pages left out what to do next in about twenty places.
+The worst: recovery from a local disk's `.old` file did not say that it loses every write since the move; the warning about a TPM came after `virsh start`; and `RUNS TWICE` did not say which copy to end.
+The pages now say so. The reader has not seen the new sentences. In the programs, `--cpu 50%` still gets a bare parser error, and `group set` accepts a group that no guest has.

@@ -120,7 +120,7 @@ reported anything, with the exception for `dedup/stock.cc` narrowed to the copyi
 
 Left as it is: an image keeps every frame that was ever a patch's base in its move, even once no page
 needs it. That costs a heavy writer's image disk, and time when a lost copy is made again. Measured later,
-it was under 0.1 MB for a guest of 1 GiB; old pages in frames that are still needed [cost far more](../docs/vault.md#what-an-image-takes).
+it was under 0.1 MB for a guest of 1 GiB; old pages in frames that are still needed [cost far more](../lab/emulated-guests.md#what-an-image-takes).
 
 ### Changed checks
 

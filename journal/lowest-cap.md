@@ -48,3 +48,5 @@ The supervisor listens at the address for peers, and etcd on loopback. A third o
 
 **The cost.** The least room is 3.75 MiB, so a new cluster's lowest cap rose from 40 to 78 Mbps, in a rack with a control host. From a database of 640 KiB on it is unchanged.
 Each transaction passes two relays. A member counts as behind only after 1.5 s, so what it misses in a shorter absence comes at once.
+
+That [passed the cap](bugs/short-absence-of-a-member-passes-the-cap.md), so the relay now always has its limit, and keeps a part of it for heartbeats.

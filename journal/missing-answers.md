@@ -9,7 +9,7 @@ The simulator checks the result from outside (`tests/sim/answers.cc`). Its `--un
 ## "Safe to switch off"
 
 `drain`, `drains watch`, `report`, `list` and `cancel`, the API and the web page all show `Drain.safe_to_switch_off`. Only `final_progress()` gives that to a client, from
-`why_not_safe()` (`control/drain/safety.cc`), on evidence that was gathered for that request. What the closer stores can only turn a yes into a no. With no evidence, as for the metrics,
+`why_not_safe()` (`control/safety/safety.cc`), on evidence that was gathered for that request. What the closer stores can only turn a yes into a no. With no evidence, as for the metrics,
 a place with a libvirt or a control host is not safe. The page takes a "safe" back when it gets no answer.
 
 ## A host or a program that does not answer
@@ -81,6 +81,8 @@ No transaction can depend on an unreadable record (`watch_cache.h`), and `status
 | the machine's ids | `daemon/guest_host.cc` | any machine of that name is the same | **only if** both files are missing; one that still answers is refused all the same |
 
 ## What an unreadable record holds up
+
+[strict-tables.md](strict-tables.md) has the records of rolls, drains, places and moves.
 
 If it is a guest's record, that guest runs on, but it is not moved, restarted or deleted. Other guests move as usual.
 The hosts that the record may name keep all their images, and are not called safe to switch off. Those are the hosts of

@@ -41,3 +41,26 @@ The new processes passed all 11 waiting orders on. Eleven operations ended as th
 | cold migration | it stayed `pre-migrating` | its own destination was one of the killed processes, and had just claimed room. Stock Nova should end so too; that was not tried | the fault waits for its refusal |
 
 An earlier run demanded the status 0 of `vm move`. But that reports a guest as "not moved" if its owner stops it between its move and the command's end. The test now demands that all were moved.
+
+## With local disks
+
+All runs had libvirt 9.0 and Nova 26, unless a row says otherwise.
+
+| what | code | result |
+|---|---|---|
+| `faults.py` with `LOCAL_DISKS=1` | 7e3891e6 with its refusal lifted, before the review's fixes | 42 of 42 passed, in 28 minutes |
+| `local_disks.py` | each case once, between that commit and f84eed61 | all nine passed. The case of the large disk first failed on a mistake of its own |
+| `test_nova.py`, `make demo-nova` | 750a81f2 | passed |
+
+These ran once each on 2cdc1b78:
+
+| what | result |
+|---|---|
+| nova-compute as a user other than root, with its privileged helpers started beforehand: a move, a stop, a snapshot, a start, a move back and a deletion | passed. The script was not kept |
+| the move there and back of `local_disks.py`, on Nova 31, on Nova 34, and on libvirt 11.3 | all three passed. A newer Nova together with libvirt 11.3 does not start in the lab: a mount of `/usr` fails |
+| `test_nova.py` on Nova 31 and on Nova 34 | both passed |
+| `scheduling.py` | both cases passed |
+| `afterwards-None-None` of `operations.py` | passed |
+
+Not run on this code: `faults.py` on shared storage, `faults.py` with local disks after the review's fixes, `operations.py` as a whole, `scheduling.py` on the newer Novas, and the scripts of `tests/defects/nova`.
+Only unit tests cover a source that returns between `vm settle` and the evacuation, and the refusal of an evacuation while the host with the disks is silent.

@@ -1,6 +1,36 @@
 # The order of CI's stages
 
-CI should take under 20 minutes on 32 cores, and should never fail by chance. With about 700 tests that each start a lab, we could not have both.
+CI should take under 18 minutes on 32 cores, and should never fail by chance. About 900 of its tests each start a lab.
+
+## Now: all stages at once, and cores of its own for each test
+
+In turn, the stages took 29 minutes, and left over half of the cores idle. Side by side they failed by chance, as the next section shows.
+Both came from sharing: a lab could not know how much of the machine it would get.
+
+So each core is now a lock (`tests/own_cores.py`). A test waits until it holds enough of them, and runs on those alone.
+It then sees the same machine on 2 cores as on 32, and `taskset` repeats its conditions. No test's limits or timing changed.
+
+| who | cores |
+|---|---|
+| a test with a lab | 2 |
+| the emulated KVM host, and the independent checker | 4 |
+| a large lab | 6 |
+| each of the two runs of ctest | 8, for all of its tests |
+| clang-tidy | none: it runs at the lowest priority, on whatever a lab leaves idle |
+
+libvirt gives each QEMU the affinity of the whole machine, so `taskset` did not confine a lab. The lab now puts libvirtd in a cpuset.
+
+| option | why not |
+|---|---|
+| One core for each lab | Nine sampled tests passed so. But the coordinator allows two ends of moves for each core, so no test would move two domains at once |
+| Three labs on each four cores | It needs a third fewer cores. But a test's share would again depend on its neighbours |
+| Fixed cores for each stage | The stages' lengths change with every new test, and the cores of a stage that has ended would be idle |
+| 30 s of silence for labs that inject none | It changes the timing of tests, and would hide a daemon that stalls |
+
+**A wrong guess.** We let eight large labs ask at once. The queue serves one caller at a time, so on 17 cores they kept every other lab waiting, and the KVM test had not begun after 150 s.
+Now one runs for each 16 cores.
+
+## Before: each stage in turn
 
 | order | labs at once | with a warm compiler cache | failures |
 |---|---|---|---|
@@ -8,7 +38,7 @@ CI should take under 20 minutes on 32 cores, and should never fail by chance. Wi
 | the same, beside other work | 24 | | 24, and at least 10, at loads of 300 to 600 |
 | **each stage in turn** | 8 to 12 | 26 to 33 minutes | In one run, three scripts, for one mistake in their harness (`2c92d8a1`); its last stage was stopped. In the next, [one test that was too early](chance-failures.md#a-command-just-after-a-store-was-accepted) |
 
-We chose the last, and miss the 20 minutes. A lab's daemons take 2 s of silence for a failure, so on a full machine any test that demands no abort can fail.
+We chose the last, and missed the aim of that time, 20 minutes. A lab's daemons take 2 s of silence for a failure, so on a full machine any test that demands no abort can fail.
 Leaving the 500 long end-to-end tests out would meet the aim. We kept them, since they are the only tests of most bugs that were fixed.
 
 ## The four failures

@@ -105,6 +105,6 @@ One move could stop a domain four times, and a drain tried eight moves.
 |---|---|
 | let the next pause run as long as it needs | That breaks the administrator's limit on purpose |
 | go on whenever the hosts seem calm | That is no bound |
-| **refuse the domain** | Chosen. So the third waits for idle cores, or else for hosts without another move |
+| **refuse the domain** | Chosen. So the third waits for idle cores, or else for hosts without another move. It now also [waits for quick rounds](late-pauses.md#the-last-stop) |
 
 The price: under a lasting overload a drain now leaves domains behind, where it used to get them through by trying. A fault clears the count. `DomainDrainsTest` checks the coordinator's part.

@@ -12,7 +12,7 @@ Its moves had the highest priority, and took all that it could carry from the fi
 | **choosing late** | A guest's host may change until its move starts. Nothing is wasted |
 | **redirecting** | An open move goes on to another host of the rack, which fetches what has crossed so far |
 
-Both were built. `bench/variants/choose-late-only.patch` and `redirect-only.patch` each take the other out. The runs are of about `253111c`. Each run of
+Both were built. In `b2a3326a`, `bench/variants/choose-late-only.patch` and `redirect-only.patch` each take the other out. The runs are of about `253111c`. Each run of
 `slow-hosts` had a machine of 8 cores to itself. That is barely enough for the lab, so the times are noisy.
 
 | | drain, s | redirects |

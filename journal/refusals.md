@@ -16,11 +16,11 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | a `before_move` hook that is missing or not executable | `MoveHooks::before_move` | looks for the program |
 | an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |
 
-These are not foretold. `tests/defects/answers/dry_run_misses_a_hooks_veto.py` shows the first, and `dry_run_misses_a_refusal_by_qemu.py` the second. Both are expected to fail.
+These are not foretold. `tests/defects/answers/dry_run_misses_a_hooks_veto.py` shows the first, and is expected to fail.
 
 - **The veto of `before_move`.** The hook may act, and a dry run must not. An existing hook would ignore a variable that told it not to, and a second, harmless hook would not bind the first. This is the only one that a drain refuses at once.
   No fix is possible: a hook is any program, and one that takes a ticket from a service, and vetoes if there is none, answers only by taking it. A dry run that ran it would change the drain's outcome.
-- **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks. To start that QEMU would open the domain's disks and take its memory there, which a dry run must not. `gangway doctor --trial` tries a plain domain.
+- **What only a started QEMU shows,** such as a property that the destination's QEMU lacks. ([A missing device](bugs/dry-run-misses-a-refusal-by-qemu.md) is foretold.) To start that QEMU would open the domain's disks and take its memory there, which a dry run must not. `gangway doctor --trial` tries a plain domain.
   Such a domain was tried for two minutes, with a pause each time if loading failed. Now the destination remembers its QEMU's words for a minute, refuses at once, and gives them as its answer to the need `welcome`. The source does the same for a stream of an unknown kind. Counting equal reasons at the coordinator would have told the dry run nothing.
   A QEMU that cannot load closes its stream as one that can. So only its log shows the refusal, and from QEMU 9.1 on, Finish.
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.

@@ -114,7 +114,7 @@ This is the list as it was released. Much of it is about restarting domains, whi
 - Firmware variables and TPM state that a departed domain has left on a host are moved to `/var/lib/libvirt/gangway/left`, or on another disk to `.gangway-left` beside them, when a domain with its name or UUID arrives. Nothing deletes them there.
   If Gangway does not know their file system to be local, that domain is refused until you remove them.
 - An off-rack replica no longer brings a rack a cap that is too low for it, which slowed every drain. The copy's other end keeps the cap.
-- Each host has [a share](../docs/security.md#a-hosts-share) of the calls to the ledger, of its neighbours' vaults (unless the drain has sent it a guest) and of its own rack's grants. One host has 16 changes under way at a control host, where it could have 32.
+- Each host has [a share](exact-rules.md#a-hosts-share) of the calls to the ledger, of its neighbours' vaults (unless the drain has sent it a guest) and of its own rack's grants. One host has 16 changes under way at a control host, where it could have 32.
   A host with 15% of a second's bytes on their way to hosts that hang waits for those.
 - A host tells its rack's leader of files and samples only if the coordinator has signed the question, which adds 8 bytes for each host. A broken promise counts only from the source of an ordered move.
 - A daemon that starts while one of its guests' records is unreadable acts on that record once it has been mended.
@@ -205,7 +205,7 @@ This is the list as it was released. Much of it is about restarting domains, whi
   **Before you upgrade, delete such guests and define them in libvirt.** Use `virsh console`.
 - A move inside a rack takes no page from other guests, since its source could read them that way. It sends more inside the rack (129 MB instead of 70 in `demo`), and nothing more across the core.
 - An image shares stored pages only within its tenant, so a vault holds a common page once for each tenant (4% more in `demo`, with three).
-- Each host has a bounded share of the store's writes, and a rack that no drain is emptying gets at most 35% of another's busy uplink ([security.md](../docs/security.md#a-hosts-share)).
+- Each host has a bounded share of the store's writes, and a rack that no drain is emptying gets at most 35% of another's busy uplink ([security.md](exact-rules.md#a-hosts-share)).
 - A restart on another host checks the files that a domain's images name. A base image on a local disk needs `guests.allow`. `gangway doctor` warns of a QEMU that is not confined.
 - A host refuses an arriving domain if it has defined that UUID for itself, if the domain would write to another domain's disk, or if its XML has an unknown attribute.
   **A site that defines each domain on several hosts must add `"replace-definitions"` to `guests.allow`** ([libvirt.md](../docs/libvirt.md#what-a-domain-may-use)).
@@ -233,7 +233,7 @@ This is the list as it was released. Much of it is about restarting domains, whi
 - A host checks each frame that it serves for another's repair, and all its images if that is damaged.
 - `gangway` gives up a control host that has lost power, or has been unreachable for 20 s, and asks the next. `doctor` used to wait 15 minutes for it, and `vm export-image` two.
 - A host whose vault disk returns errors, or hangs for 10 s, says so: `gangway host list`, `gangway_host_disk_failed` and the alert `GangwayDiskFailed`. Moves to it abort,
-  and its replicas are made again elsewhere ([vault.md](../docs/vault.md#maintenance)). Each host now writes and syncs a few bytes every 20 s.
+  and its replicas are made again elsewhere ([vault.md](../lab/emulated-guests.md#maintenance)). Each host now writes and syncs a few bytes every 20 s.
 - Each record in the store has a checksum of 6 bytes. Older records are read as before. A member with a damaged database is replaced. For that, each supervisor reads
   all members' databases every 10 minutes ([store.md](../docs/store.md#a-record-that-cannot-be-read)).
 - A control daemon loads the records from two members of the store, one of which is its own. With one member down and another damaged, a daemon that starts waits for the third. Behind a slow link it falls back to smaller pages, which costs 20 or 40 s.

@@ -30,3 +30,13 @@ processes. About 40 also ran with the destructors of statics, which [test progra
 Reading found [a way for it to corrupt its heap](bugs/captured-log-frees-a-sink-in-use.md) between two tests, which was then reproduced and fixed. Nothing shows that this was that crash.
 
 The agents of each test run on until the program ends. So the whole program in one process becomes slow enough to time out under a sanitizer; `ctest` starts one for each test.
+
+## The workers and the shared tables
+
+ThreadSanitizer ran on the unit tests of `base`, `net`, `dedup`, `transfer`, `vault` and `move`, but for the explorations of the handover, which have one thread and take too long.
+It also ran on five lab tests, and on two drains of five domains of 512 MiB at 20 Gbps, with libvirt 11.3. It reported nothing in the tables, the workers or `base/inbox.h`.
+
+Its five reports had two causes, which `tests/races.supp` now names: GLib's own locks inside libvirt 11.3's library, and GCC 12's `atomic<shared_ptr>`. One unit test counts private memory, which the sanitizer's shadow spoils, so it is skipped there.
+The first drain shared four cores with those lab tests, and was stopped after 180 s with three moves at about 95%. Its logs were not kept. The second took 103 s alone, passed its audit, and had no report. `make sanitize` was not run whole.
+
+The data path's three planted bugs are still caught. Of 40 seeds of `--emulated`, 11 caught `count-reads-before-the-quiet-stop`, and 6 `grant-a-claim-twice`. `sweep-no-unpulled-page` got past 200 seeds, and two unit tests of `FirstPass` caught it.

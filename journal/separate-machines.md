@@ -12,7 +12,7 @@ One machine of 32 cores and 125 GiB leaves two questions open. All its hosts sha
 
 Each cluster also has three small control hosts.
 
-**Both aims were missed.** A source sends 0.55 to 0.84 GB/s, and a rack takes 1.8 times its floor. No record shows a broken promise. [docs/scaling.md](../docs/scaling.md#on-separate-machines) has the last figures.
+**Both aims were missed.** A source sends 0.55 to 0.84 GB/s, and a rack takes 1.8 times its floor. No record shows a broken promise. The later runs follow, and [the release's](#the-runs-of-the-release) are last.
 
 ## The machines' own limits
 
@@ -94,4 +94,138 @@ The judge was written by a model that wrote none of Gangway. It held 391 request
 The lab's audit passed. **`tests/checker/check spread` objected twice**, by its rule 13: the two committed domains were rebooted, and not restored from an image.
 That rule is for emulated guests, and a domain's memory is never saved. The checker knew a domain only by a name that begins with `linux`. It now takes the domains from the scenario.
 
-The guests' longest pause was 298 ms. Gangway's own report has one of 305 ms. Commits after `aa36e89a` have not run on separate machines.
+The guests' longest pause was 298 ms. Gangway's own report has one of 305 ms.
+
+## Twenty domains a host
+
+The new [scheduler](scheduler.md) and [leaders](change-of-leader.md) were built for losses that only separate machines showed: unequal hosts, round trips of milliseconds, and stolen cores. One machine cannot hold the 161 GB of `scenarios/dense.toml` and their copies.
+
+| question | the smallest cluster that answers it |
+|---|---|
+| 3. Does `dense` take at most 1.15 times its floor? If not, where do the seconds go? | 6 sources and 8 destinations of 8 cores, as in the runs of `b2a3326a` |
+| 4. Is any domain refused when one source has half its cores? | the same |
+| 5. At 15 Gbps, is it 1.3 times as fast as `virsh migrate` without a cap? | the same, and the same machines for both |
+
+**Aims 3 and 5 were missed.** Half of the cores cost no refusal, but a source with a slow link did. Each letter is a new set of machines, so compare only within one. No machine was replaced. `limits` ran only on A, where four machines lost over two cores.
+
+| set | build | cap, Gbps | drain, s | pause: median, worst, ms | |
+|---|---|---|---|---|---|
+| A | `6efbecd5` | 4.7 | 88.3 | 83, 282 | All sources ended within 2 s. The uplink was 94% full |
+| A | the same | 50, going back | 103.8 | 178, 618 | Two refused, from a host whose link gave 4 to 60 MB/s |
+| A | the same | 15 | over 90 | 155, 421 | Five sources ended by 52 s. The sixth lost 4.6 cores, and still had 10 domains |
+| A | virsh | none | 56.5 | 124, 935 | Five sources ended by 38 s |
+| B | `34edd689` | 15 | 41.8 | 135, 366 | |
+| B | with 1 and 2 below, and a faster bucket | 15 | 43.5 | 130, 317 | |
+| C | `913009e2`, with trials of [grants](budget.md#bytes-that-queue-in-sockets) | 4.7 | 89.8 | 90, 261 | One source had four cores |
+| C | `913009e2` | 15 | 49.3 | 144, 349 | |
+| C | with 25 ms of undelivered bytes | 15 | 52.3 | 134, 284 | |
+| C | and 1 to 3 below | 15 | 48.8 | 125, 486 | All but one domain had moved by 43 s, but four pauses passed the limit |
+| D | with the chosen limit on undelivered bytes | 4.7 | 86.9 | 86, 190 | |
+| E | the merged work, with trials of that limit | 4.7 | 87.0 | 88, 237 | One source had four cores |
+| E | the merged work: `5ee579e5` less one small commit | 15 | 54.5, 53.4, 58.4 | 122–135, 498 | One abort each |
+| E | virsh, in between | none | 41.9, 47.2, 46.6 | 106–129, 2,488 | Four moves a source, four channels, zstd 1; not tuned further |
+| F | the merged work | 4.7 | 94.3, 84.4, 110.6 | 97–136, 373 | The last refused two |
+
+Two more runs on B moved nothing: a trial of releasing grants in parts lost them all. It had not been tried on one machine first.
+The rules for domains had no objection to any record, and the checker none to the 15 drains that ended. It cannot read the record of a drain that was cancelled, which lacks the report. The runs that went back were not judged, and `collate` was not run.
+
+### The share of the cap, by second
+
+| run | 2 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 84 | 90 | 100 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| F, 84.4 s | 46% | 98 | 96 | 97 | 96 | 92 | 93 | 96 | 92 | 68 | | |
+| F, 94.3 s | 31% | 89 | 75 | 84 | 91 | 93 | 82 | 85 | 88 | 93 | 91 | |
+| F, 110.6 s | 49% | 97 | 89 | 96 | 93 | 91 | 88 | 92 | 94 | 78 | 9 | 0 |
+
+### What is left, by seconds lost
+
+- **A source that turns slow: 25 s, and refusals.** It had 12 domains left from 60 to 82 s. A domain spends its three stops within half a minute, since its rests end after 7 s whether or not the host has recovered. A last stop should wait for a round that was quick.
+- **At 15 Gbps, the second half: about 15 s.** The uplink is about 70% full for 27 s, and then ever less. On B, the first late pauses made half of the hosts count as starved, with four moves each, of which half were in their rounds. Destinations have 2 idle cores and sources 4.
+- **A busy leader: probably 7 s.** In the run of 94.3 s, the host that led the source rack lost 3 cores. On E the uplink was 98% full until the first moves ended. Then it had gaps of 100 to 400 ms in which no ask reached the destination's leader. Their cause was not found.
+- **More bytes than the floor: 5 to 6 s.** The floor has neither headers, offers, the guests' kernels, nor pages that are written again.
+- **The end of a drain that had an abort: 2 to 3 s** after the last commit. It is probably the count of resends.
+
+| tried in the scheduler, at 15 Gbps | |
+|---|---|
+| 1. A busy host gets moves up to its slots | With 2, it gained nothing on B: 48 moves ran in place of 36, and pauses were late sooner |
+| 2. A host whose moves have shown no pace yet may lose guests to an emptier one | |
+| 3. A starved host runs seven moves | With 1 and 2, about 4 s on C in one run, for later pauses. Not kept |
+
+## Before release 0.3.0
+
+The old records show that each source's link stops for about 0.3 s in every 2.3 s, once its first guests have left. It does so under `virsh migrate` too.
+
+| question | the smallest cluster that answers it |
+|---|---|
+| 6. What do the machines do in those stops? What fills a destination's cores at 15 Gbps, and what takes 3 s at the end of a drain that had an abort? | 6 sources and 8 destinations, as before. The stops and the cost of first touch exist only there |
+| 7. What does `dense` take with the release's source: three times under each cap, against `virsh migrate`, and once with half of one source's cores? | the same |
+
+### Why the uplink has gaps
+
+**The cause is the machines' hypervisor, and Gangway's leader spreads it.** Their kernel hands free memory back every 2 s, through virtio-balloon. While it does, the machine's link nearly stops.
+A source frees memory with each guest that leaves, so this begins with its first commit. We sampled the kernel's threads every 50 ms or so, in one drain at 15 Gbps:
+
+| | in those moments | otherwise |
+|---|---|---|
+| share of the time, on five sources (the sixth had lost no guest yet) | 4 to 10%, once in 2.2 s | |
+| what that source sent, MB/s | 51 to 83 | 155 to 196 |
+| what the other five sent, if it did not lead the rack | 666 to 774 | 733 to 787 |
+| what the other five sent, if it led | 585 | 767 |
+
+The first guess was the probes of links, which last as long. They come at other times. Every grant passes the source rack's leader, so its stop is everybody's, while `virsh migrate` loses only that host's.
+
+**No budget can make up for such a stop.** A byte counts against the cap until a second after its delivery. Say that the leader stops for 0.25 s in every 2.25 s, and that a byte takes 0.03 s.
+Each byte of the cap can then be used twice between two stops, and its third turn falls into the next. So at most 2 / 2.25 of the cap crosses, which is 89%, however quickly senders catch up. The aim of 1.15 needs 95%.
+The run of 94.3 s had 87%, and the run of 84.4 s had a leader whose stops were short.
+
+| option | |
+|---|---|
+| Let senders catch up after a gap | Not built. By that sum it gains 1.4 points, and the burst comes back as a gap in every later second, where pauses would meet it |
+| Senders hold grants for longer, while the cap is ample | Tried at 15 Gbps, in turns of 2.2 s within two drains. With today's 40 ms the uplink was 73% and 61% full; with 100 ms, 73% and 57%; with 280 ms, 66% and 62%. No gain |
+| The leader's own guests leave last | Not built. It would suit only these machines, and makes that host the slowest source |
+| Switch off the balloon | Not tried. It is how their owner shares memory |
+
+### What else was looked at
+
+These three drains ran at 15 Gbps, on machines that `gate` would have replaced. No change for speed came of them.
+
+| set | drain | the worst source |
+|---|---|---|
+| G | cancelled at 90 s, with 19 domains left | lost 4.7 cores throughout, and moved one domain. Four destinations lost over two |
+| H, with the trial of longer grants | 55.7 s; four sources had ended by 37 s | lost about 3 cores |
+| H, the same | cancelled at 90 s, with one domain left | lost 4.7 cores for 50 s |
+
+- **A destination's profile is flat.** In G it was idle for half of the samples. Clearing new pages had 6.5%, SHA-256 2.5%, and no other function of the daemon over 2.1%.
+- **The count of resends takes 2.0 s** after a drain that had an abort: 0.6 to ask the sources, 1.0 to exchange 22 million fingerprints, and 0.3 to sort them. An abort for a late pause should cause no resend.
+  But the replies that would tell of one may be lost with that move, so the count stays.
+- **A host's own probe may make its pause late.** Ten of 51 pauses beside a probe were late, against 26 of 262 in the seconds around one, and 18 of 679 elsewhere. Hosts probe when they are in trouble anyway, so that is no proof.
+- **A source that has lost over half of its cores cannot meet a limit of 300 ms.** In G, QEMU alone took 77 to 242 ms to stop.
+
+### The runs of the release
+
+All are of `0c0549a7`, with default settings, on one new set of machines. `gate` named two, which were replaced. A second `limits` then showed a third with 2.2 stolen cores, which stayed.
+Each run booted its guests anew. These are all the runs on that set, in their order. Times are from the command to its return, and pauses are from the guests' logs.
+
+| cap, Gbps | drain, s | core, GB | pause: median, worst, ms | hosts that lost over two cores | |
+|---|---|---|---|---|---|
+| 4.7 | 84.9 | 45.8 | 86, 627 | 0 | Five pauses passed the limit |
+| 4.7 | 92.9 | 46.1 | 100, 323 | 1 | Three destinations were called slow. One source's last four domains ended 4 s after the rest, and closing took 3 s |
+| 4.7 | 86.2 | 45.9 | 84, 401 | 2 | |
+| 4.7 | 84.3 | 45.8 | 83, 219 | 1 | One source had four cores |
+| 15 | 45.5 | 51.1 | 121, 374 | 0 | |
+| virsh | 44.9 | about 68 | 142, 993 | 0 | Four moves a source, four channels, zstd 1; not tuned further |
+| 15 | 44.5 | 52.2 | 105, 322 | 1 | |
+| virsh | 53.7 | about 68 | 162, 652 | 1 | |
+| 15 | 66.1 | 53.3 | 124, 331 | 4 | One abort. One source still had 12 domains at 46 s |
+| virsh | 57.4 | about 68 | 165, 1,026 | 2 | |
+
+**Both aims are missed, so `two-racks` has not run.** The median is 1.17 times the floor. At 15 Gbps the medians differ by 1.18 times, but the three pairs by 0.99, 1.21 and 0.87.
+These figures are better than those of sets E and F. **That is the machines' doing**: nothing that bears on these drains' speed has changed.
+No domain was refused. The rules for domains objected to no record, and the checker to none of Gangway's seven. `collate` was not run.
+
+| share of the cap, at second | 2 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 84 | 88 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 84.9 s | 51% | 98 | 97 | 95 | 97 | 93 | 95 | 97 | 94 | 34 | |
+| 92.9 s | 27% | 97 | 98 | 96 | 93 | 94 | 95 | 95 | 94 | 58 | 32 |
+| 86.2 s | 39% | 97 | 95 | 93 | 85 | 91 | 93 | 90 | 96 | 95 | |
+| 45.5 s, at 15 Gbps | 56% | 88 | 89 | 48 | 27 | | | | | | |

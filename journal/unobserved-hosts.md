@@ -53,4 +53,15 @@ An overlay elsewhere and a block copy leave nothing beside the disks. The first 
 ## A daemon and a QEMU that both die in Finish
 
 The source's paused copy cannot be resumed then. libvirtd ends Finish without its caller, and a `virsh resume` that waits for the job runs next. So a QEMU that died in Finish, and one that ran, wrote to its disk and then died, leave the next daemon the same note and a domain that is shut off. Memory from before such a write would corrupt the disk.
-The domain is treated as any whose QEMU has crashed: it is defined at the destination alone, an event says so, and `virsh start` works. `test_domain_arrivals.py` holds Finish at a relay and kills both.
+The source may have its guest back only on proof that nobody resumed the new copy, and that nobody migrated it on. Otherwise the domain is treated as any whose QEMU has crashed.
+
+| proof | outcome |
+|---|---|
+| libvirt's status file | enough until Finish has ended. Afterwards it reads the same before and after a resume and a suspend |
+| a token as the lock state of Prepare's cookie, which libvirt drops at any resume | an onward migration whose client dies before Confirm leaves it in place, so the guest could run twice. Not built |
+| the anchor closes the latch as soon as the daemon has died | it comes too late if QEMU dies at the same time. Not built |
+| **libvirt's events, on a connection that nobody reads** | chosen |
+
+QEMU writes `RESUME` to its monitor before a processor runs, and `MIGRATION_PASS` before it sends a page. libvirtd queues both ahead of its own event for QEMU's end.
+So a record that reaches that last event without them is complete. The daemon never reads that socket, so it cannot take an event with it as it dies. A shell shares the socket, and copies it to a file from then on.
+It costs each arrival one connection and one shell, outside the pause. A libvirtd that dies closes the connection, and the record then proves nothing. `test_domain_arrivals.py` holds Finish at a relay and kills both.

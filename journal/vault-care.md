@@ -72,11 +72,11 @@ for a sync: pages flow and guests resume, and only the report "committed" waits 
 
 ## The rules in full
 
-[docs/vault.md](../docs/vault.md#maintenance) has their outline.
+[docs/vault.md](../lab/emulated-guests.md#maintenance) has their outline.
 
 `agent/images/vault_reconciler.cc` asks the ledger which replicas this host must hold, and passes the answer to
 `ImageRepairer`, `Scrubber` and `VaultGc`. It asks when the coordinator tells it to, every 3 s during a drain,
-and otherwise every minute. The coordinator chooses the holders (`control/controllers/image_replicas.cc`).
+and otherwise every minute. The coordinator chooses the holders (`control/recover/image_replicas.cc`).
 
 - **Repair.** A host that should hold an image reads each frame, and fetches from another holder any
   that is missing or damaged. That is how a lost replica is rebuilt, how damage is repaired, and how a

@@ -65,12 +65,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Nobody can tell whether some guests run. See gangway vm list and gangway host list."
-      - alert: GangwayGuestsSlowToStart
-        expr: gangway_guests{state=~"booting|restoring"} > 0
-        for: 15m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} guests are still {{ $labels.state }}. See their hosts' logs."
       - alert: GangwayGuestRunsTwice
         expr: gangway_doubled_guests > 0
         labels: {severity: critical}
@@ -82,24 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The vault's disk on {{ $labels.host }} returns errors or hangs. See its log."
-      - alert: GangwayImagesUnderReplicated
-        expr: gangway_images_under_replicated > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} images have too few replicas on live hosts."
-      - alert: GangwayImagesUnreachable
-        expr: gangway_images_unreachable > 0
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} images have no replica on a live host."
       - alert: GangwayVaultDiskLow
         expr: gangway_host_disk_free_bytes < 0.1 * gangway_host_memory_bytes
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.host }} has little room for its vault. See gangway image prune."
+          summary: "{{ $labels.host }} has little room for its vault. Free some disk space there."
       - alert: GangwayDrainStalled
         expr: >-
           gangway_drain_info{state="running"}
@@ -119,6 +101,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Drain {{ $labels.drain }} has had {{ $value }} pauses that were too long."
+      - alert: GangwayGuestThrottled
+        expr: gangway_move_throttle_ratio > 0.5
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Drain {{ $labels.drain }} slows {{ $labels.guest }} by {{ $value | humanizePercentage }}. Raise its cap, or drain with --max-slowdown."
       - alert: GangwayCertificateExpiring
         expr: gangway_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

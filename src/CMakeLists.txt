@@ -28,7 +28,11 @@ set_source_files_properties(net/socket_traffic.cc net/tcp_info.cc
                             PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 layer(ca gangway_net)
 layer(nova gangway_net)
-layer(guest gangway_page)
+if(Boost_VERSION VERSION_GREATER_EQUAL 1.82)
+  target_link_libraries(gangway_nova PUBLIC -l:libboost_url.a)
+endif()
+layer(disks gangway_page)
+layer(guest gangway_page gangway_disks)
 layer(libvirt/connection gangway_guest virt virt-qemu pugixml)
 layer(libvirt/qemu gangway_libvirt_connection)
 layer(libvirt/storage gangway_libvirt_qemu)
@@ -71,8 +75,18 @@ file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/web_files.inc CONTENT "@web_
 
 add_executable(gangwayd daemon/main.cc)
 target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
-if(NOT GANGWAY_SANITIZE)  # a sanitizer has an allocator of its own
-  target_link_libraries(gangwayd jemalloc)
-endif()
 add_executable(gangway cli/main.cc)
 target_link_libraries(gangway gangway_cli)
+
+# One build must run on several distributions. So the programs load only libraries whose interface
+# is stable, and contain the others. These archives come before the layers' shared libraries on the
+# command line, which the linker then drops as unused. packaging/debian/copyright has their notices.
+if(NOT GANGWAY_SANITIZE)  # a sanitizer has an allocator of its own, and is never packaged
+  file(GLOB abseil ${absl_DIR}/../../libabsl_*.a)
+  set(archives -l:libprotobuf.a -l:libIPSec_MB.a -l:libpugixml.a ${abseil})
+  add_library(built_in OBJECT built_in.cc)
+  target_link_libraries(built_in PRIVATE spdlog::spdlog tomlplusplus::tomlplusplus)
+  target_link_options(built_in INTERFACE -static-libstdc++)
+  target_link_libraries(gangway built_in ${archives})
+  target_link_libraries(gangwayd built_in ${archives} -l:libjemalloc_pic.a)
+endif()

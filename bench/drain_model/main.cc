@@ -1,5 +1,5 @@
-// Plays scenario files through the real placement and admission, on a model of finite hosts. It
-// compares policies in seconds, without a quiet machine. See journal/admission.md.
+// Plays scenario files through the real placement and scheduler, on a model of finite hosts. It
+// compares policies in seconds, without a quiet machine. See journal/scheduler.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

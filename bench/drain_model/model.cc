@@ -5,18 +5,19 @@
 
 #include <list>
 
-#include "rack/admission.h"
+#include "control/scheduler/meters.h"
 #include "rack/budget.h"
 
 namespace gangway::model {
 namespace {
 
-using rack::Admission;
+using control::Situation;
 using rack::Budget;
 
 constexpr Duration kStep = 500us;   // also the time that a message takes
 constexpr Duration kWindow = 20ms;  // of the cap: what a move may have waiting for grants
-constexpr Duration kOrderInterval = 100ms;
+constexpr Duration kDecideEvery = 50ms;
+constexpr Duration kReportEvery = 250ms;
 constexpr size_t kPiecesInBatch = 8;
 constexpr double kFingerprintShare = 8.0 / kPageSize;
 constexpr double kHeaders = 1.012;
@@ -47,25 +48,35 @@ class Player {
       racks_[rack].in.set_cap(8 * cap());
       racks_[rack].held.insert(problem_.racks[rack].held.begin(), problem_.racks[rack].held.end());
     }
-    for (size_t i = 0; i < placement_.moves.size(); ++i) {
-      const auto& planned = placement_.moves[i];
+    situation_.caps.resize(racks_.size(), cap());
+    for (const auto& host : problem_.hosts) {
+      situation_.hosts.push_back(
+          {.rack = host.rack, .spare_memory = static_cast<int64_t>(host.free_memory)});
+    }
+    situation_.hosts.resize(problem_.hosts.size() + scenario.source_hosts);
+    for (const auto& planned : placement_.moves) {
       const auto& mover = problem_.movers[planned.mover];
-      proto::MoveOrder& order = racks_[mover.source_rack].queue.emplace_back();
-      order.set_id(i + 1);
-      order.set_source(std::to_string(mover.source_host));
-      order.set_destination(std::to_string(planned.host));
-      order.set_destination_rack(std::to_string(problem_.hosts[planned.host].rack));
-      order.set_core_bytes(planned.core_bytes);
-      order.set_write_bytes_per_second(mover.content->write_bytes_per_second());
-      order.set_host_seconds(planned.host_seconds);
-      ++racks_[mover.source_rack].guests;
+      const int source = problem_.hosts.size() + mover.source_host;
+      situation_.hosts[source].rack = mover.source_rack;
+      situation_.hosts[planned.host].spare_memory -= mover.memory;
+      situation_.guests.push_back(
+          {.source = source,
+           .destination = planned.host,
+           .memory = mover.memory,
+           .work = planned.work,
+           .bytes_left = planned.core_bytes,
+           .write_bytes_per_second = mover.content->write_bytes_per_second(),
+           .host_seconds = planned.host_seconds});
     }
   }
 
   Outcome play() {
     outcome_.planned_seconds = placement_.seconds;
     for (; ended_ < placement_.moves.size(); now_ += kStep) {
-      for (Rack& rack : racks_) leader(rack);
+      for (Move& move : moves_) {
+        if (is_every(kReportEvery)) report(move);
+      }
+      if (is_every(kDecideEvery)) schedule();
       produce();
       for (Move& move : moves_) advance(move);
       for (Rack& rack : racks_) grant(rack);
@@ -82,16 +93,12 @@ class Player {
 
   struct Move;
   struct Rack {
-    Admission admission;
     Budget out, in;
     std::map<Budget::AskId, Move*> asking_out, asking_in;
-    std::list<proto::MoveOrder> queue;
-    size_t guests = 0;
     absl::flat_hash_set<placement::Sample> held;
-    double waiting = 0, used = 0;  // in this tick
   };
   struct Move {
-    proto::MoveOrder order;
+    int number;  // in the Situation
     int mover, host;
     Rack *from, *to;
     Time begins;
@@ -103,38 +110,39 @@ class Player {
     double backlog = 0;
     bool asking = false;
     double priority = 0;
+    proto::MoveProgress progress;
+    control::PaceMeter meter;
   };
 
   double cap() const { return problem_.racks[0].bytes_per_second; }
   bool is_every(Duration interval) const { return (now_ - kStart) % interval == 0s; }
 
-  void leader(Rack& rack) {
-    if (rack.guests == 0) return;
-    if (is_every(kOrderInterval)) {
-      const size_t listed = std::clamp<size_t>(rack.guests / 6, 8, 24);  // as a drain does
-      proto::SyncRack sync_request;
-      sync_request.set_cap_bits_per_second(8 * cap());
-      for (const proto::MoveOrder& order : rack.queue) {
-        if (std::cmp_less(sync_request.orders_size(), listed)) {
-          *sync_request.add_orders() = order;
-        } else {
-          sync_request.set_unordered_bytes(sync_request.unordered_bytes() + order.core_bytes());
-        }
-      }
-      rack.admission.set_orders(sync_request);
+  void report(Move& move) {
+    Situation::Guest& guest = situation_.guests[move.number];
+    move.meter.note(move.progress, now_);
+    guest.pace = move.meter.pace();
+    guest.share_left = move.progress.share_left();
+    guest.bytes_left = guest.share_left * placement_.moves[move.number].core_bytes;
+    guest.seconds_open = to_seconds(now_ - move.begins);
+    if (move.in_rounds) guest.phase = Situation::Phase::kConverging;
+  }
+
+  void schedule() {
+    const auto always = [](int, int) { return true; };
+    const control::Decision decision = control::decide(situation_, {always, always});
+    for (const auto& [number, host] : decision.starts) {
+      Situation::Guest& guest = situation_.guests[number];
+      situation_.hosts[guest.destination].spare_memory += guest.memory;
+      situation_.hosts[host].spare_memory -= guest.memory;
+      guest.destination = host;
+      guest.phase = Situation::Phase::kSending;
+      moves_.push_back({number, placement_.moves[number].mover, host,
+                        &racks_[situation_.hosts[guest.source].rack],
+                        &racks_[situation_.hosts[host].rack],
+                        now_ + kStarting + from_seconds(guest.memory / kStartingBytesPerSecond)});
+      moves_.back().progress.set_share_left(1);
     }
-    if (is_every(Admission::kTick) && now_ > kStart) {
-      rack.admission.observe(std::exchange(rack.waiting, 0), std::exchange(rack.used, 0));
-    }
-    if (!is_every(10 * kStep)) return;
-    while (const proto::MoveOrder* order = rack.admission.admit(now_)) {
-      rack.queue.remove_if([&](const auto& queued) { return queued.id() == order->id(); });
-      const auto& planned = placement_.moves[order->id() - 1];
-      const double memory = problem_.movers[planned.mover].memory;
-      moves_.push_back({*order, planned.mover, planned.host, &rack,
-                        &racks_[problem_.hosts[planned.host].rack],
-                        now_ + kStarting + from_seconds(memory / kStartingBytesPerSecond)});
-    }
+    for (Move& move : moves_) move.priority = decision.priorities[move.number];
   }
 
   // Shares each host's cores and links among the moves that have room in their windows.
@@ -193,13 +201,16 @@ class Player {
   }
 
   void advance(Move& move) {
-    if (now_ >= move.ends) move.from->admission.finished(move.order.id(), now_);
+    if (now_ >= move.ends) situation_.guests[move.number] = {.phase = Situation::Phase::kSilent};
     if (now_ < move.begins || move.ends != Time::max()) return;
     if (move.memory_left < 1 && !move.in_rounds) next_batch(move);
-    if (move.asking) return;
+    if (move.asking) {
+      move.progress.set_uplink_wait_seconds(move.progress.uplink_wait_seconds() +
+                                            to_seconds(kStep));
+      return;
+    }
     if (move.backlog >= 1) {
       move.asking = true;
-      move.priority = move.from->admission.priority(move.order.id(), move.order.source());
       move.to->asking_in[move.to->in.ask(std::ceil(move.backlog), urgency(move), now_,
                                          move.priority)] = &move;
     } else if (move.memory_left < 1) {
@@ -212,11 +223,7 @@ class Player {
     const Scenario::Guest& guest = scenario_.guests[move.mover];
     const placement::Content& content = *problem_.movers[move.mover].content;
     const size_t count = std::min(kPiecesInBatch, guest.pieces.size() - move.next_piece);
-    proto::MoveProgress progress;
-    progress.set_id(move.order.id());
-    progress.set_share_left(1 - 1.0 * move.next_piece / guest.pieces.size());
-    progress.set_bulk_done(count == 0);
-    move.from->admission.note_progress(progress, move.order.source());
+    move.progress.set_share_left(1 - 1.0 * move.next_piece / guest.pieces.size());
     if (count == 0) {
       const double written = content.dirty_bytes_per_second * to_seconds(now_ - move.begins);
       move.in_rounds = true;
@@ -243,7 +250,6 @@ class Player {
 
   // The destination's leader grants first, and then the source's.
   void grant(Rack& rack) {
-    const double weight = to_seconds(kStep) / to_seconds(Admission::kTick);
     for (const Budget::Grant& grant : rack.in.grant(now_)) {
       Move& move = *rack.asking_in.extract(grant.id).mapped();
       move.from->asking_out[move.from->out.ask(grant.bytes, urgency(move), now_, move.priority)] =
@@ -255,11 +261,7 @@ class Player {
       move.backlog -= grant.bytes;
       rack.out.release(grant.bytes, now_ + kStep);
       move.to->in.release(grant.bytes, now_ + kStep);
-      rack.used += grant.bytes / (cap() * to_seconds(Admission::kTick));
-    }
-    rack.waiting += weight * rack.asking_out.size();
-    for (const auto& [id, move] : rack.asking_in) {
-      move->from->waiting += weight;
+      move.progress.set_wire_bytes(move.progress.wire_bytes() + grant.bytes);
     }
   }
 
@@ -267,6 +269,7 @@ class Player {
   const placement::Problem& problem_;
   const Machines machines_;
   const placement::Placement placement_;
+  Situation situation_;  // a guest that has gone counts as silent
   std::vector<Rack> racks_;
   std::vector<absl::flat_hash_set<placement::Sample>> stored_;  // by host
   std::list<Move> moves_;

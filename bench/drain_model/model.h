@@ -19,7 +19,7 @@ struct Outcome {
   double mean_moves = 0;  // open at once, over all racks
 };
 
-// Plays a drain through the real placement, admission and budgets, on hosts that are finite. Pages
+// Plays a drain through the real placement, scheduler and budgets, on hosts that are finite. Pages
 // are a fluid, and time is virtual, so the same arguments give the same outcome.
 Outcome play(const Scenario& scenario, const Machines& machines);
 

@@ -9,7 +9,7 @@ _NOISE = 0.01
 _STEPS = {
     "level": (0, 1, 2, 3, 5, 7, 9, 12),
     "at_once": (1, 2, 4, 8, 16, 32, 64, 128),
-    "channels": (0, 1, 2, 4, 8, 16),
+    "channels": (0, 1, 2, 4, 8, 16, 32, 64),
 }
 # On 32 cores. journal/tuning-virsh.md has the trials.
 _BEST = {
@@ -17,6 +17,8 @@ _BEST = {
     ("domains", 2e9): Settings(8, 2, 2),
     ("domains-alike", 1e9): Settings(8, 2, 3),
     ("fleet", 2e9): Settings(32, 2, 1),
+    ("large-domain", 20e9): Settings(1, 32, 1),
+    ("one-host", 25e9): Settings(32, 16, 1),
     ("writer", 20e9): Settings(1, 16, 1),
     ("tiny-160", 25e9): Settings(64, 0, 0),
     ("tiny-1280", 25e9): Settings(64, 0, 0),

@@ -9,10 +9,11 @@ import itertools
 import time
 from pathlib import Path
 
-from gangway_lab import configs, libvirt_host, linux, qemu_guests, uplinks
+from gangway_lab import configs, disk_check, libvirt_host, linux, local_disks, qemu_guests, uplinks
 from gangway_lab.cluster import Cluster
 from gangway_lab.layout import read_lines
 from gangway_lab.network import MTU
+from storage import Storage
 
 
 @dataclasses.dataclass(frozen=True)
@@ -21,13 +22,15 @@ class Settings:
     channels: int  # 0 for one plain stream
     level: int  # of zstd; 0 for no compression
 
-    def arguments(self, name, address):
+    def arguments(self, guest, address):
         zstd = ("--compressed", "--comp-methods", "zstd", "--comp-zstd-level", self.level)
+        local = ",".join(disk.device for disk in guest.family.disks)
         return [
             *"migrate --live --p2p --persistent --undefinesource --tls".split(),
             *(("--parallel", "--parallel-connections", self.channels) if self.channels else ()),
             *(zstd if self.level else ()),
-            *("--migrateuri", f"tcp://{address}", name),
+            *(("--copy-storage-inc", "--migrate-disks", local) if local else ()),
+            *("--migrateuri", f"tcp://{address}", guest.name),
             f"qemu+tls://{address}:{libvirt_host.TLS_PORT}/system?pkipath={libvirt_host.PKI}",
         ]
 
@@ -37,7 +40,8 @@ class Fleet:
 
     def __init__(self, layout, scenario, isolated, cap):
         self._layout, self._guests = layout, scenario.guests
-        scenario = dataclasses.replace(scenario, link=cap)
+        with_tls = dataclasses.replace(scenario.libvirt, tls=True)
+        scenario = dataclasses.replace(scenario, link=cap, libvirt=with_tls)
         self._cluster = cluster = Cluster(layout, scenario, isolated, False, False)
         self._counters = uplinks.open_counters(cluster.network)[1::2]  # into each rack
         for number, host in enumerate(cluster.libvirt_hosts):
@@ -47,6 +51,7 @@ class Fleet:
         cluster.start_domains()
         qemu_guests.wait_until_working(layout, self._guests)
         cluster.guest_network.call_everyone()
+        self._storage = Storage(cluster, cluster.network.addresses)
         self._away = {}  # the host of each guest that has left its own
         time.sleep(scenario.after)
 
@@ -83,18 +88,22 @@ class Fleet:
             if source == destination:
                 destination = self._away[guest.name] = hosts[number % len(hosts)]
             address = cluster.network.addresses[destination]
+            self._storage.prepare(guest, source, destination)
             # The host's `enter` script would add a dozen mounts to the time of each migration.
             beside = ("nsenter", "--mount", "--target", cluster.hosts[source].libvirt.pid())
             virsh = ("virsh", "--connect", "qemu:///system")
-            linux.tool(*beside, *virsh, *settings.arguments(guest.name, address))
+            linux.tool(*beside, *virsh, *settings.arguments(guest, address))
+            return guest, source
 
         # The roles are mixed, so that the heavy writers do not all move at once, or last.
         order = sorted(guests, key=lambda guest: guest.number / guest.family.count)
         core_bytes = -sum(counter.read() for counter in self._counters)
         start = time.monotonic()
-        linux.in_parallel(move, enumerate(order), settings.at_once)
+        left = linux.in_parallel(move, enumerate(order), settings.at_once)
         seconds = time.monotonic() - start
         core_bytes += sum(counter.read() for counter in self._counters)
+        for guest, source in left:
+            self._storage.remove(guest, source)
         logs = [read_lines(self._layout.guest_log(guest.name))[-2:] for guest in guests]
         return {
             "drain_seconds": seconds,
@@ -104,5 +113,16 @@ class Fleet:
             "pauses": [{"ms": (b["monotonic_ns"] - a["monotonic_ns"]) / 1e6} for a, b in logs],
         }
 
-    def all_intact(self):
-        return sum(qemu_guests.check_anew(self._layout, self._guests).values()) == len(self._guests)
+    def disk_bytes(self):
+        """Before the first drain."""
+        return local_disks.allocated_bytes(self._layout, self._cluster.scenario.leaving())
+
+    def audit(self):
+        proofs = qemu_guests.check_anew(self._layout, self._guests)
+        violations = []
+        for guest in self._guests:
+            if not proofs.get(guest.name):
+                violations.append(f"{guest.name} gave no proof, or one that fails")
+            host = self._away.get(guest.name, guest.host)
+            violations += disk_check.problems(self._layout, guest, host)
+        return {"passed": not violations, "violations": violations}

@@ -3,28 +3,16 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <ctime>
 
 #include "ca/authority.h"
 #include "net/network.h"
+#include "processes.h"
 #include "proto/move.pb.h"
 
 namespace gangway {
 namespace {
 
 constexpr Duration kTimeout = 20s;
-
-std::string address(pid_t parent, int host) {
-  return fmt::format("127.{}.{}.{}:7420", parent / 256 % 256, parent % 256, host);
-}
-
-double cpu_seconds(pid_t process) {
-  clockid_t clock = 0;
-  timespec time{};
-  clock_getcpuclockid(process, &clock);
-  clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec / 1e9;
-}
 
 // It answers with as many bytes as the request's number says.
 Task<> serve(net::Network& network) {

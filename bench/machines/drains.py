@@ -3,14 +3,17 @@
 import argparse
 import contextlib
 import json
+import re
+import signal
 import subprocess
 import threading
 import time
 from pathlib import Path
 
 import sights
-from gangway_lab import linux
+from gangway_lab import configs, linux, processes
 from gangway_lab.client import Client
+from gangway_lab.errors import LabError
 from gangway_lab.layout import Layout
 from gangway_lab.libvirt_host import virsh
 from gangway_lab.spread import driver, machine
@@ -18,7 +21,37 @@ from gangway_lab.spread.plan import Plan
 from virsh import Settings
 
 CALLS = "calls.jsonl"
-_ASK_EVERY = 1  # seconds
+_ASK_EVERY = 5  # seconds
+
+
+def await_the_start(arguments: argparse.Namespace) -> None:
+    """Faults are timed from --at, so a drain must not begin later."""
+    if arguments.at is None:
+        return
+    if time.time() > arguments.at:
+        raise LabError(f"--at was {time.time() - arguments.at:.1f} s ago")
+    time.sleep(arguments.at - time.time())
+
+
+def kill_if_leader(host: str, logs: Path, at: float) -> None:
+    """Kills this host's daemon at that Unix time, if it leads its rack. The lab restarts it."""
+    time.sleep(max(0, at - time.time()))
+    boot = machine.boots(logs)[-1]
+    said = re.findall(r"(no longer )?leading the rack, ", boot.host(host).log.read_text())
+    if said[-1:] != [""]:
+        return
+    config = str(boot.host(host).config)
+    ours = processes.descendants(machine.live_reaper(boot))
+    daemons = [processes.Process(pid) for pid in ours if config in processes.arguments(pid)]
+    processes.send(daemons, signal.SIGKILL)
+
+
+def go_back(plan: Plan, logs: Path) -> None:
+    """It takes half of the link, since nothing is measured."""
+    client = Client(Layout(logs / driver.FOLDER).client_config)
+    cap = configs.bit_rate(max(plan.scenario.cap, plan.scenario.link / 2))
+    if client.start("uncordon", *plan.scenario.drained, "--return", "--cap", cap).wait() != 0:
+        raise LabError("not all guests have gone back")
 
 
 def with_gangway(plan: Plan, arguments: argparse.Namespace) -> None:
@@ -50,6 +83,7 @@ def with_gangway(plan: Plan, arguments: argparse.Namespace) -> None:
         )
 
     drive(create_only=True)
+    await_the_start(arguments)
     asker = threading.Thread(target=keep_asking, daemon=True)
     asker.start()
     drive(create_only=False)
@@ -69,7 +103,8 @@ def with_virsh(plan: Plan, host: str, logs: Path, settings: Settings) -> None:
 
     def move(number: int) -> None:
         name, began = guests[number].name, time.time()
-        virsh(files, *settings.arguments(name, plan.addresses[hosts[number % len(hosts)]]))
+        address = plan.addresses[hosts[number % len(hosts)]]
+        virsh(files, *settings.arguments(guests[number], address))
         sights.append(logs / CALLS, began=began, words=["migrate", name], status=0)
 
     ours = [number for number, guest in enumerate(guests) if guest.host == host]

@@ -114,6 +114,8 @@ def losses_are_named(records: Records) -> Iterator[str]:
     named = {each["guest"] for each in drain.get("lost", [])}
     for name, lines in records.lines.items():
         source = lines[0]["host"]
+        if source.rpartition("-")[0] not in drain.get("places", []):
+            continue  # a resident of a destination
         for off, _ in records.outages(source):
             ran = any((end, host) == (off, source) for _, end, host in _runs(records, name))
             if ran and records.began < off < records.ended and name not in named:

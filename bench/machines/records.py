@@ -25,9 +25,11 @@ class Records:
         self.lines, self.side_lines = self._guests("logs"), self._guests("side_logs")
         self.report: Json = {}  # Gangway's; empty after virsh
         self.status = 0
+        self.cap = 0.0  # bits a second; 0 after virsh
         if driver := next((pack for pack in packs if "events" in pack), None):
             events = {event["event"]: event for event in driver["events"]}
             self.began, self.ended = (events[name]["ns"] / 1e9 for name in ("command", "returned"))
+            self.cap = events["command"].get("cap", 0)
             self.status = events["returned"]["status"]
             self.report = (driver["drains"] or [self.answered("drains", "report")[-1]["reply"]])[0]
         else:

@@ -14,6 +14,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A harmless write is called a broken promise, and no pause is ever short again](harmless-write-is-a-broken-promise.md)
 - [A move commits with a blank TPM](move-commits-with-a-blank-tpm.md)
 - [A source that is late never checks its paused copy](late-source-skips-its-check.md)
+- [Asking whether an arrival has run sets a KVM guest's clock back](probe-resets-the-kvm-clock.md)
 - [Finding the names of RAM blocks fails with "Bad address"](ram-block-names-fail-on-a-shrunk-heap.md)
 - [KSM that is started and undone in one move goes unnoticed](ksm-that-is-undone-in-a-move-goes-unnoticed.md)
 - [The pages of an exchanged DIMM arrive as zeros](exchanged-dimm-arrives-as-zeros.md)
@@ -21,6 +22,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
+- **Open:** [A domain ends shut off if its daemon, libvirtd and QEMU all die after Finish](three-deaths-after-finish.md)
 - **Open:** [A failed Prepare gives the running guest's disks to root for a moment](failed-prepare-takes-the-disk-for-a-moment.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
 - Gone with its feature: [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
@@ -68,7 +70,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
-- **Open:** [The label of 0.2.0 cannot be told from an administrator's](old-label-cannot-be-told-from-an-administrators.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -87,6 +88,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
 - [A mirror, or a namesake of a dm-crypt device, passes for the same storage](mirror-passes-for-the-same-storage.md)
 - [A move drops an administrator's relabel='no', and takes a file from its owner](move-drops-an-administrators-label.md)
+- [A move hides a flush that has failed](failed-flush-is-hidden-by-a-move.md)
 - [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A moved domain next boots over another base image or medium](next-boot-reads-other-images.md)
@@ -101,10 +103,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [An older definition vouches for a stale local disk](older-definition-vouches-for-a-stale-local-disk.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
+- [Data that is committed into a copied base is lost](commit-into-a-copied-base-is-lost.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
 - [No host restarts a domain whose shared base image has been written to](restart-waits-for-a-base-image-that-was-written-to.md)
 - [On NFS a move deletes the last name of a replaced image](replaced-image-is-deleted-on-nfs.md)
 - [The advised `vm settle` opens a qcow2 disk as raw](advised-settle-opens-a-qcow2-disk-as-raw.md)
+- [The label of 0.2.0 cannot be told from an administrator's](old-label-cannot-be-told-from-an-administrators.md)
 - [With NFS 3, a lock that outlasts a move hangs the destination's libvirtd](lock-outlasts-a-move.md)
 - [`vm settle --disk` puts a LUKS disk's encryption on its overlay](settled-overlay-gets-the-encryption-of-its-base.md)
 - [`vm settle` opens a raw base as its guest's header says](raw-base-is-opened-as-its-guests-header-says.md)
@@ -234,12 +238,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Gangway removes what is not its leftover (`deleting`)
 
-- **Open:** [A domain is shut off if its destination's daemon and QEMU die in Finish](domain-that-never-ran-at-its-destination-is-shut-off.md)
 - [A checkpoint of a domain that has just arrived is deleted](checkpoint-of-an-arrived-domain-is-deleted.md)
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
 - [A daemon that returns deletes the firmware variables of a domain that `virsh migrate` has brought](returning-daemon-deletes-a-migrated-domains-variables.md)
 - [A daemon that returns destroys a domain that was restored paused](restored-domain-is-taken-for-an-unfinished-copy.md)
 - [A definition's move commits after somebody has undefined the new copy](definition-is-committed-to-no-host.md)
+- [A disk leaves a domain that needs it](disk-leaves-a-domain-that-needs-it.md)
+- [A domain is shut off if its destination's daemon and QEMU die in Finish](domain-that-never-ran-at-its-destination-is-shut-off.md)
 - [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
 - [A lost source's accepted migration later unplugs the evacuated guest](nova-lost-source-leaves-an-accepted-migration.md)
 - [A move fills unplugged shared memory, and the kernel kills the guest](move-fills-unplugged-memory.md)
@@ -264,6 +269,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [After an upgrade, a backup of the store undefines a domain's only definition](old-note-lets-a-backup-undefine-a-domain.md)
 - [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
+- [An abort removes the last copy of a disk](abort-removes-the-last-copy-of-a-disk.md)
 - [An accepted backup forgets an abort, and `vm settle` ends the guest](accepted-backup-forgets-an-abort.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
 - [An old note takes an unshelved instance away from its host](nova-old-note-takes-an-unshelved-instance-away.md)
@@ -271,6 +277,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The driver's late repair detaches a volume that is in use](nova-late-repair-detaches-a-volume-in-use.md)
 - [The driver's repair takes an unshelved instance away from its host](nova-repair-takes-an-unshelved-instance-away.md)
+- [The last copy of a disk expires while its new host is lost](old-copy-expires-while-its-host-is-lost.md)
+- [The old copy of a disk never expires without extended attributes](old-copy-never-expires-without-attributes.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [Undefining a returned domain's old copy removes its latest one too](undefining-the-old-copy-removes-the-latest.md)
 - [`certs init` replaces an authority whose key is kept elsewhere](certs-init-replaces-an-authority.md)
@@ -288,11 +296,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A move misses what happens to its domain (`meanwhile`)
 
-- **Open:** [A guest that goes to sleep just before its pause is woken](guest-that-sleeps-before-its-pause-is-woken.md)
-- **Open:** [An abort lets a suspended guest run for a moment](abort-lets-a-suspended-guest-run.md)
 - **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
-- **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
+- **Partly fixed:** [A guest that goes to sleep just before its pause is woken](guest-that-sleeps-before-its-pause-is-woken.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
 - [A SCSI disk that is grown during a move has its old size afterwards](resized-disk-keeps-its-old-size.md)
 - [A `before_move` hook outlives its daemon, and acts after the last `after_move`](hook-outlives-its-daemon.md)
@@ -308,16 +314,21 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that goes to sleep just before its pause is killed](guest-that-sleeps-before-its-pause-is-killed.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A guest that powers off to restart just before its pause is killed](guest-that-powers-off-to-restart-is-killed.md)
+- [A local disk that shrinks and grows in its move arrives with old bytes](resized-local-disk-arrives-with-old-bytes.md)
 - [A move that overtakes the detachment of a port puts its instance in ERROR](nova-move-overtakes-an-order.md)
 - [A port keeps an inactive binding if its instance is deleted in mid-move](nova-port-keeps-an-inactive-binding.md)
 - [A port that is deleted during a move stays in the guest, which never moves again](nova-deleted-port-stays-in-a-moved-guest.md)
 - [A refused cold migration keeps its share in Placement](nova-refused-cold-migration-keeps-its-allocation.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
 - [A second live migration takes a moved guest's port and volume](nova-second-live-migration-takes-port-and-volume.md)
+- [A snapshot that comes and goes in a move destroys another](brief-snapshot-destroys-another-in-a-move.md)
 - [A step of a hook that has its own process group outlives the daemon](step-of-a-hook-outlives-the-daemon.md)
 - [A suspend after an earlier stop in the same move is undone if libvirtd restarts](second-stop-is-taken-for-a-repeat.md)
+- [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
+- [A suspend is undone if an idle KVM guest has run only briefly](short-run-of-an-idle-kvm-guest-is-missed.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
+- [An abort lets a suspended guest run for a moment](abort-lets-a-suspended-guest-run.md)
 - [An abort or a late pause undoes a suspend, as does an old machine's move](abort-undoes-a-suspend.md)
 - [An edit at a destination that is then lost goes without a word](edit-before-the-commit-is-lost-unsaid.md)
 - [An instance runs on after a deferred deletion](nova-deleted-instance-runs-on.md)
@@ -356,7 +367,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A revoked control host keeps its connection to a site's own etcd](revoked-control-host-keeps-its-connection-to-your-etcd.md)
 - **Open:** [The store keeps the definition of a deleted domain](deleted-domain-keeps-its-saved-definition.md)
-- **Open:** [Two members of the store with the same damage are believed](same-damage-on-two-members-is-believed.md)
 - Gone with its feature: [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
 - [A backup of protocol 6 from the middle of a move does not open](old-backup-with-a-move-does-not-open.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
@@ -373,6 +383,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A learner with a long log counts as a voter after a blackout](learner-with-a-long-log-counts-as-a-voter.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
 - [A member of the store that is slowed under the cap never catches up](paced-member-never-catches-up.md)
+- [A member of the store that returns is sent the same append dozens of times](returned-member-is-sent-copies.md)
 - [A member that was paused while it rejoined votes, and its log is left out after a blackout](late-rejoiner-votes-and-its-log-is-left-out.md)
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
@@ -391,6 +402,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The upgrade from protocol 6 fences every domain](upgrade-fences-every-domain.md)
 - [Two control hosts that are replaced at other addresses never join the store](two-members-with-new-addresses-never-join.md)
 - [Two control hosts that were replaced start a second store](replaced-machines-start-a-second-store.md)
+- [Two members of the store with the same damage are believed](same-damage-on-two-members-is-believed.md)
 - [Two members with damage in different records stop every load](two-damaged-members-stop-every-load.md)
 - [While a fourth member is being added, one old disk loses a confirmed write](store-that-is-being-enlarged-loses-a-write.md)
 - [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
@@ -401,7 +413,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A host that has been taken over harms others (`hostile`)
 
 - **Open:** [A host that no coordinator reaches keeps an isolated guest's staged pages](unreached-host-keeps-an-isolated-guests-staged-pages.md)
-- **Partly fixed:** [A guest that is isolated after its move shares its pages until the drain ends](moved-pages-stay-shared-after-isolation.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - **Partly fixed:** [A hostile leader keeps a drain open with false progress](leader-reports-false-progress.md)
@@ -419,6 +430,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
 - [A frame that cannot be read for a moment is overwritten by one that overlaps it](unreadable-frame-is-overwritten.md)
 - [A frame that has gone can hide a sound one from the check against overwriting](stale-extent-hides-a-sound-frame.md)
+- [A guest that is isolated after its move shares its pages until the drain ends](moved-pages-stay-shared-after-isolation.md)
 - [A host asks which files another host has](host-probes-anothers-files.md)
 - [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - [A host can slow the store by reads](host-slows-the-store-by-reads.md)
@@ -466,10 +478,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One address freezes every control host](one-address-freezes-the-control-hosts.md)
 - [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
 - [One host fills the store](one-host-fills-the-store.md)
+- [One source's word closes a destination to all moves](source-closes-a-destination-to-others.md)
 - [QEMU's user makes root overwrite any file](moved-definition-is-written-through-a-link.md)
 - [QEMU's user reads any file through a moved definition](moved-definition-is-read-through-a-link.md)
 - [Root writes a source's firmware variables through a link](firmware-variables-are-written-through-a-link.md)
 - [Staged pages stay shared after their tenant is isolated](staged-pages-stay-shared-after-isolation.md)
+- [The Ansible role gives a revoked host a new certificate](role-admits-a-revoked-host.md)
 - [The holders of a revoked intermediate keep their open connections](revoked-intermediate-keeps-its-connections.md)
 - [Two hostile hosts have a third host's pages put into a guest of theirs](two-hosts-read-a-third-hosts-pages.md)
 - [Under an issuing authority, any viewer or host can write to the store](issuing-authority-opens-the-store.md)
@@ -479,11 +493,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
-- **Open:** [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
-- **Open:** [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
 - [A backup has a silent host in its former rack, and its present rack is called safe](backup-has-a-silent-host-in-its-former-rack.md)
 - [A cancelled roll's cordon loses its owner after 20 more rolls](cancelled-rolls-cordon-loses-its-owner.md)
 - [A colleague cannot go on with a roll after a failed check](colleague-cannot-go-on-after-a-failed-check.md)
+- [A colleague who takes over a roll's second try lifts the first administrator's cordon](second-try-of-a-roll-is-taken-with-its-cordon.md)
 - [A colleague's roll lifts a stopped roll's cordon](colleagues-roll-lifts-a-stopped-rolls-cordon.md)
 - [A control host in `rack01` is not counted in `r01`](control-host-in-rack01-is-not-in-r01.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
@@ -505,6 +518,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that serves its guest's disk is called safe](host-that-serves-a-disk-is-called-safe.md)
 - [A host that was silent as a roll stopped holds its rack after it has returned](silent-host-holds-a-stopped-rolls-rack-for-ever.md)
 - [A host whose nova-compute is silent is called safe](nova-silent-nova-compute-is-called-safe.md)
+- [A host whose record is unreadable counts as rebooted](unreadable-host-counts-as-rebooted.md)
 - [A host with an open drain's staged pages is called safe](host-with-adopted-pages-is-called-safe.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
 - [A late write to a cancelled roll gives it a later roll's cordon](old-roll-takes-over-a-later-rolls-cordon.md)
@@ -517,6 +531,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rack that the store needs is called safe if its hosts are being drained](rack-joins-a-drain-of-its-hosts.md)
 - [A rack whose command still runs gets guests, or counts for the store](rack-under-a-command-is-not-held.md)
 - [A rack with two members of the store is called safe](member-of-the-store-is-not-placed.md)
+- [A reboot before a roll's command counts as that command's reboot](early-reboot-counts-as-the-commands.md)
 - [A repeated roll does not check a host that rebooted after its check](roll-does-not-check-a-host-that-rebooted-after-its-check.md)
 - [A repeated roll forgets that a reboot is due](repeated-roll-forgets-that-a-reboot-is-due.md)
 - [A repeated roll gives a held rack a second command](repeated-roll-gives-a-held-rack-a-second-command.md)
@@ -535,7 +550,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A roll that is cancelled in its check misses a reboot](roll-that-is-cancelled-in-its-check-misses-a-reboot.md)
 - [A roll with `--reboots` awaits no control host](roll-awaits-no-control-hosts-reboot.md)
 - [A roll without `--reboots` misses a reboot that another service has queued](roll-misses-a-reboot-that-another-service-has-queued.md)
+- [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
+- [A safe rack gets guests if all its hosts are respelt](safe-rack-that-is-respelt-in-full-gets-guests.md)
 - [A second loss of the store ends the wait for the hosts of the first](second-loss-ends-the-wait-of-the-first.md)
+- [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
 - [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
 - [An acceptance that was interrupted goes by an older mark when it is repeated](interrupted-acceptance-takes-an-older-mark.md)
 - [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
@@ -544,12 +562,17 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An empty id is taken for the latest drain, which may be safe](empty-id-names-the-latest-drain.md)
 - [An instance starts on a host that was called safe](nova-chosen-host-is-called-safe.md)
 - [An interrupted return fills a rack that has since been called safe](abandoned-request-undoes-a-later-one.md)
+- [An old coordinator lets anybody lift a converted cordon](old-coordinator-lifts-converted-cordons.md)
 - [An old drain is taken for a silent host's list of domains](old-drain-is-taken-for-a-list-of-domains.md)
+- [An open drain, or `vm settle`, fills a respelt host of a safe rack](open-drain-fills-a-respelt-host.md)
+- [An unreadable cordon has no holder, and makes a rack safe](unreadable-cordon-has-no-holder.md)
+- [An unreadable record of a roll frees its rack](unreadable-roll-frees-its-rack.md)
 - [Definitions are moved from a host that somebody else was told is safe](definitions-move-from-a-host-that-was-called-safe.md)
 - [Definitions leave a safe host once its drain is no longer kept](definitions-leave-a-safe-host-once-its-drain-is-dropped.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [In a fleet of domains, a backup calls a rack safe before hosts can dispute it](no-probation-in-a-fleet-of-domains.md)
 - [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
+- [The hosts of a safe rack get guests under a new name of that rack](renamed-rack-leaves-its-cordon.md)
 - [The machine of a control host in `rack01` is called safe](host-of-a-control-daemon-in-rack01-is-called-safe.md)
 - [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
 - [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
@@ -568,7 +591,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [A drain says nothing of a moved domain whose destination has fallen silent](drain-omits-a-domain-on-a-silent-destination.md)
 - Gone with its feature: [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - Gone with its feature: [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
 - Gone with its feature: [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
@@ -601,6 +623,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A drain exits with 0 although a domain that it has moved went down](drain-misses-a-loss-at-its-destination.md)
+- [A drain says nothing of a moved domain whose destination has fallen silent](drain-omits-a-domain-on-a-silent-destination.md)
 - [A guest is shut down after its drain was cancelled](guest-is-shut-down-after-a-cancel.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
@@ -614,6 +637,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A probe that has once been wrong leaves a dead host's guests listed as running](mended-probe-is-never-believed-again.md)
 - [A reboot in a move uses up `autostart --once`](reboot-in-a-move-uses-up-autostart-once.md)
 - [A restart circles among five hosts](restart-circles-among-five-hosts.md)
+- [A restart of libvirtd in the pause kills the guest](libvirtd-restart-in-the-save-kills-the-guest.md)
 - [A restart on a host with a nearly full disk waits there for ever](full-disk-keeps-a-restart-paused.md)
 - [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
@@ -645,11 +669,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
 - [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
+- [The driver cannot record a move on Nova 2023.2 and later, and does not start on 2026.2](nova-newer-releases-break-the-driver.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
 - [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`--shut-down` stops a guest that could move, or whose rack stays unsafe](guest-is-shut-down-in-vain.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
+- [`vm list` says that a lost domain runs at its destination](empty-copy-is-said-to-run.md)
 - [`vm reboot` lapses while the guest's starts fail](vm-reboot-lapses-while-starts-fail.md)
 - [`vm settle` gives a domain to a host without its secret](settle-gives-a-domain-to-a-host-without-its-secret.md)
 
@@ -660,28 +686,34 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
+- [A fast writer is refused without ever being slowed](fast-writer-is-refused-without-being-slowed.md)
 - [A guest stays throttled while its destination cannot reach the store](throttle-stays-while-the-pause-cannot-be-prepared.md)
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
 - [A guest that wakes as its last job begins is left paused](guest-that-wakes-in-a-move-is-left-paused.md)
 - [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
+- [A guest's huge pages stay split after one refusal of the kernel](huge-pages-stay-split-after-one-refusal.md)
 - [A move stops a guest whose storage has stalled](stalled-storage-freezes-a-moving-guest.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
 - [A pause begins on storage that reads but cannot flush](pause-begins-on-storage-that-cannot-flush.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
+- [A repeated roll loses its limit on slowdown](repeated-roll-loses-its-limit-on-slowdown.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
 - [Accepting one host erases every open move](accepting-one-host-erases-every-move.md)
 - [After a restore, `vm settle` refuses a transient domain, and advises itself](transient-domain-cannot-be-settled-after-a-restore.md)
 - [An abort freezes a guest whose storage has stalled unnoticed](abort-freezes-a-guest-with-stalled-storage.md)
 - [An abort while QEMU stops the guest leaves it paused for good](abort-as-qemu-stops-leaves-the-guest-paused.md)
 - [An arriving domain holds up other moves, under libvirt 11](arriving-domain-holds-up-other-moves.md)
+- [Copies of local disks make other domains' pauses too long](copies-of-disks-lengthen-the-pause.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
 - [The upgrade leaves a booting domain paused, and `vm settle` says that it runs](upgrade-leaves-a-booting-domain-paused.md)
+- [Untouched memory lengthens the pause, until the guest is refused](untouched-memory-lengthens-the-pause.md)
 - [`virsh migrate-setspeed` freezes a moving guest for 20 s](migrate-setspeed-freezes-a-moving-guest.md)
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
 - **Open:** [An overloaded host passes the limit of a pause](overloaded-host-passes-the-pause-limit.md)
+- [A KVM domain that has arrived suspended cannot move again](suspended-kvm-arrival-cannot-move-again.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A checkpoint that libvirt refuses keeps a move open](refused-checkpoint-keeps-a-move-open.md)
 - [A command waits for minutes on a coordinator that is stopped](command-waits-for-a-stopped-coordinator.md)
@@ -690,6 +722,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon whose host gets its address late stays dead](daemon-stays-dead-after-a-late-address.md)
 - [A deleted optional volume keeps a domain in place](deleted-optional-volume-keeps-a-domain-in-place.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
+- [A domain whose QEMU has a heap of over 512 MiB never moves](large-heap-never-moves.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
@@ -703,12 +736,15 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host joins the leader again that it has just deposed](host-rejoins-the-leader-that-it-has-deposed.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A host that has lost its `libvirt_uri` is never safe](host-without-libvirt-uri-signs-no-answer.md)
+- [A large guest's first pages put its destination over `daemon_memory`](early-pages-exceed-daemon-memory.md)
 - [A large reply of OpenStack's makes each coordinator lose its lease](nova-large-reply-stops-each-coordinator.md)
 - [A lock that a move leaves hangs libvirtd on NFS 3](held-lock-hangs-the-destinations-libvirtd-on-nfs3.md)
 - [A long list with a null freezes the coordinator](long-list-with-a-null-freezes-the-coordinator.md)
+- [A microvm with a channel and very few devices never moves](microvm-with-a-channel-never-moves.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [A moving guest eats its host's memory](moving-guest-eats-its-hosts-memory.md)
+- [A neighbour that leaves keeps a domain with local disks on its host](leaving-neighbour-keeps-a-domain-with-local-disks.md)
 - [A port's attachment times out behind a preparation that its destination has lost](nova-lost-preparation-holds-orders-up.md)
 - [A rack stops once 257 drains are open](rack-stops-with-too-many-open-drains.md)
 - [A rebuild and a move wait for each other](nova-rebuild-in-a-move-hangs-for-ever.md)
@@ -716,12 +752,15 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A restart of Neutron leaves an instance in MIGRATING](nova-neutron-restart-leaves-instance-migrating.md)
 - [A roll cannot go on once a rack is forgotten](roll-stops-at-a-forgotten-rack.md)
 - [A roll's polls lock a distant client out](rolls-polls-lock-a-distant-client-out.md)
+- [A silence aborts a move that is starting, or a small guest's pause](silence-aborts-a-start-or-a-pause.md)
 - [A source whose migration was archived is never safe again](nova-returned-source-is-never-safe-again.md)
+- [A source with a slow link spends a domain's three stops in half a minute](slow-source-spends-a-domains-last-stop.md)
 - [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
 - [A staging takes memory outside its budget](staging-takes-memory-outside-its-budget.md)
 - [A staging that is queued behind another deposes honest leaders](queued-staging-deposes-honest-leaders.md)
 - [A stalled drain never gives up while domains come and go](short-lived-domains-keep-a-drain-running.md)
 - [A stalled drain outlasts its 2 minutes while coordinators change](stall-begins-again-with-each-coordinator.md)
+- [A supervisor that is killed as it starts etcd loses its vote](supervisor-killed-at-etcds-start-loses-its-vote.md)
 - [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
@@ -729,6 +768,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [Another drain's work keeps a stalled drain open](another-drains-work-keeps-a-stalled-drain-open.md)
+- [Each cancelled pause leaves a descriptor in QEMU](cancelled-save-leaves-a-descriptor-in-qemu.md)
 - [Idle connections to a host that has lost power are kept](idle-connections-outlast-their-host.md)
 - [Nested lists in a request crash the coordinator](nested-lists-crash-the-coordinator.md)
 - [Nobody ends a migration whose record and source are both lost](nova-lost-record-and-lost-source.md)
@@ -740,30 +780,33 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Repeats of a staging grow a daemon without bound](repeated-staging-outgrows-daemon-memory.md)
 - [The check of the hook kills a libvirtd that is starting](check-of-the-hook-kills-a-starting-libvirtd.md)
 - [Watching commands lock their administrator out](watchers-lock-their-administrator-out.md)
+- [`vm label` takes a second for each domain](label-takes-a-second-for-each-domain.md)
 - [libvirt's dead entry of an arrival blocks a host for good](dead-entry-blocks-a-host.md)
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
-- **Open:** [A report lacks the pages of a source whose daemon has died](report-lacks-the-pages-of-a-dead-source.md)
-- **Open:** [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
+- **Open:** [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
+- **Open:** [A large domain in huge pages is refused at the default limit](large-domain-in-huge-pages-is-refused.md)
 - **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
-- **Open:** [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
-- **Open:** [The move of a dead source has statistics of zeros](dead-source-is-given-statistics-of-zeros.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
+- **Partly fixed:** [A finished drain is not safe for a moment, as another one opens](finished-drain-is-not-safe-as-another-opens.md)
+- **Partly fixed:** [A group's rule misses a member that starts just before the handover](groups-rule-misses-the-last-second.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
+- [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
 - [A backup is reported as a libvirtd that does not answer](backup-is-blamed-on-libvirtd.md)
 - [A client that follows the events misses some](follower-misses-events.md)
 - [A client that follows the events misses those after a restore](follower-misses-the-events-after-a-restore.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A committed move has the abort cause `FAULT`](committed-move-has-the-abort-cause-fault.md)
+- [A control host is called revoked because it has revoked the coordinator](control-host-is-called-revoked-for-refusing-us.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A cordon stays although all its holders have run `uncordon --return`](two-returns-each-wait-for-the-other.md)
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
+- [A dead host's domains vanish from every list once it is confirmed off](confirm-off-forgets-the-guests.md)
 - [A dead libvirtd raises no alert under a new coordinator](dead-libvirtd-raises-no-alert-under-a-new-coordinator.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
@@ -772,7 +815,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A domain whose UEFI variables are behind another user's link passes the dry run, and never moves](dry-run-misses-variables-behind-a-link.md)
+- [A drain does not name a domain that went down with its source in a move](domain-that-rebooted-in-its-move-is-not-named.md)
 - [A drain finishes while one of its moves is open](drain-finishes-with-an-open-move.md)
+- [A drain gives up after over 3 minutes, and not 2](hung-attempts-are-free.md)
 - [A drain hands a guest over beside a member of its group that has just started](drain-joins-a-member-that-started-in-mid-move.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A drain sends guests into a rack that was to be emptied](to-swallows-places.md)
@@ -797,6 +842,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that a new coordinator has never heard counts as empty](unlisted-host-counts-as-empty.md)
 - [A host that was confirmed off boots unheard, and its rack is called safe](host-boots-unheard.md)
 - [A host that was cordoned after the drain of its rack gets no guest back](return-to-a-repaired-host-is-refused.md)
+- [A host's guests cross the core although their own rack has room](host-drain-leaves-its-rack.md)
 - [A label whose name is mistyped is ignored in silence](mistyped-label-is-ignored.md)
 - [A late hook is told that a stopped guest is on its destination](late-hook-is-told-that-a-stopped-guest-runs.md)
 - [A late hook misses a `virsh migrate`](late-hook-misses-a-virsh-migrate.md)
@@ -810,46 +856,65 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A mistyped name leaves some domains labelled](mistyped-name-leaves-some-domains-labelled.md)
 - [A moved definition enters the rack of its group's silent member](definition-enters-the-rack-of-a-groups-silent-member.md)
 - [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
+- [A new roll takes an `--until` that has just passed for tomorrow](new-roll-takes-a-passed-time-for-tomorrow.md)
 - [A null in a list makes a request apply to all racks or guests](null-in-a-list-lifts-its-limit.md)
 - [A null in place of a list lifts its limit](null-for-a-list-lifts-its-limit.md)
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
+- [A pinned guest's memory arrives on the wrong NUMA node](memory-arrives-on-the-wrong-numa-node.md)
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
+- [A plan's time and a drain's progress leave out local files](plan-and-progress-leave-out-local-files.md)
+- [A port that is deleted while a move is prepared puts its instance in ERROR](nova-deleted-port-puts-an-instance-in-error.md)
 - [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
+- [A refusal does not name the forgotten host whose cordon causes it](refusal-hides-a-forgotten-hosts-cordon.md)
+- [A refusal lists three possible causes, and advice omits `--stays-off`](refusal-lists-causes-that-it-could-tell-apart.md)
 - [A refused or interrupted command leaves an empty report](refused-command-leaves-an-empty-report.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `request_id` drains a rack again, if its drain used a staging](repeat-of-a-staged-drain-drains-again.md)
 - [A repeated `stage` succeeds without a new guest](repeated-stage-omits-a-new-guest.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [A repeated `vm settle` succeeds although a move file fences the domain](repeated-settle-ignores-a-move-file.md)
 - [A repeated request is refused, or is carried out again](repeated-request-is-judged-anew.md)
+- [A repeated request starts a second drain while a record is unreadable](repeat-starts-a-second-drain-beside-an-unreadable-record.md)
 - [A repeated return says that every guest is back, and omits one](repeated-return-forgets-a-hosts-own-drain.md)
 - [A repeated roll forgets how long it has waited for hosts](repeated-roll-forgets-its-wait-for-hosts.md)
+- [A repeated roll is refused after `drains set-cap`, and then loses its cap](repeated-roll-is-refused-after-set-cap.md)
+- [A report lacks the pages of a source whose daemon has died](report-lacks-the-pages-of-a-dead-source.md)
 - [A reported pause runs on while its daemon is dead](pause-runs-on-while-its-daemon-is-dead.md)
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
+- [A resent `vm forget` forgets a later domain of the same name](resent-forget-forgets-a-later-domain.md)
+- [A restart of virtnetworkd bars its host](restart-of-virtnetworkd-bars-the-host.md)
 - [A return leaves guests away, or takes them to the wrong rack](return-forgets-where-guests-came-from.md)
+- [A return leaves out the guests of an unreadable drain](return-leaves-out-an-unreadable-drain.md)
 - [A return omits a guest for an old drain's sake](return-omits-a-guest-for-an-old-drains-sake.md)
 - [A return omits a guest whose old home is cordoned again](return-omits-a-guest-whose-old-home-is-cordoned-again.md)
 - [A return takes a guest from its home once a record has been dropped](return-takes-a-guest-from-home-once-a-record-is-dropped.md)
 - [A return takes a guest that `vm move` has brought home](return-takes-a-guest-that-was-moved-home.md)
 - [A roll misjudges its window](roll-misjudges-its-window.md)
+- [A roll skips a respelt rack, and succeeds](roll-skips-a-respelt-rack.md)
 - [A roll stages its next racks into each other](roll-stages-into-a-rack-that-it-drains-too.md)
 - [A roll succeeds without the racks that follow `--no-reboot`](no-reboot-swallows-the-racks-of-a-roll.md)
 - [A roll's dry run hides what the roll will do](rolls-dry-run-has-its-own-checks.md)
 - [A roll's dry run passes a window that is too short](roll-dry-run-ignores-its-window.md)
+- [A running drain's totals leave out its open moves](crossed-bytes-omit-open-moves.md)
 - [A script for 0.2.0 that drains a rack before its roll stops, and the changelog has no step](roll-keeps-its-own-administrators-cordon.md)
+- [A second `gangway drain` ignores its cap and its limit on pauses](second-drain-ignores-its-options.md)
 - [A shut-off domain with its memory in MB is called no domain](decimal-memory-is-refused.md)
 - [A source logs "moved to" for a move whose outcome is unknown](source-logs-a-move-whose-outcome-is-unknown.md)
+- [A space after a comma hides a name](space-after-a-comma-hides-a-name.md)
 - [A staging of 0.2.0 is called lost after the upgrade](upgraded-staging-is-called-lost.md)
 - [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
 - [A stopped roll is not shown, and a skipped staging is not explained](roll-is-silent-about-its-state.md)
 - [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)
 - [A suspended domain that has run is refused as one that has not](suspended-domain-that-has-run-is-refused.md)
+- [A trial on IPv6's loopback address is taken for one machine](trial-on-ipv6-loopback-is-one-machine.md)
 - [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
 - [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
 - [After a restart, a staged guest of zeros is said to have lost pages](restart-calls-a-guest-of-zeros-lost.md)
+- [An IPv6 address passes `--check`, and the daemon then cannot use it](ipv6-passes-the-check-and-does-not-work.md)
 - [An empty filter in a URL lists every guest](empty-filter-in-a-url-lists-every-guest.md)
 - [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
@@ -864,13 +929,24 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Events name nobody for an administrator whose name is a BMPString](name-that-is-not-utf8-is-lost.md)
+- [Fractions and capitals in rates are misread](fractions-and-capitals-in-rates-are-misread.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Lists trust an inventory that is old or incomplete](lists-trust-an-incomplete-inventory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
+- [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
+- [Python 3.13 refuses the API's certificate](strict-clients-refuse-the-certificates.md)
+- [Rates and lists are refused as people type them](typed-rates-and-lists-are-refused.md)
+- [Repeating `group set` switches off the group's check of open moves](repeated-group-set-switches-off-its-check.md)
+- [Resends are not counted if a new coordinator cannot read their destination's record](resends-to-an-unreadable-host-are-not-counted.md)
 - [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The API drops the second value of a parameter](second-filter-is-dropped.md)
 - [The API's description forbids further fields in replies](openapi-forbids-further-fields-in-replies.md)
+- [The Ansible role misreads ordinary inventories](role-misreads-the-inventory.md)
+- [The Ansible role never renews the administrator's certificate](role-never-renews-the-administrators-certificate.md)
 - [The advised `vm settle` names a disk that it refuses](advised-settle-names-a-disk-that-it-refuses.md)
+- [The cap that a dry run names misses the deadline of a fast writer](named-cap-misses-the-deadline.md)
+- [The checker crashes on the record of a drain that was cancelled](checker-crashes-on-a-cancelled-drain.md)
+- [The doctor calls a network ready that drops large packets](doctor-misses-a-wrong-mtu.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
@@ -880,11 +956,15 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run misses an optional medium or a block device with other content](dry-run-misses-another-optional-medium.md)
 - [The dry run passes a base image that differs only outside its sample](dry-run-misses-a-difference-outside-the-sample.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
+- [The dry run passes a domain that is pinned to a core which its destination lacks](dry-run-misses-a-pin.md)
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
+- [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
 - [The hook is told that a stopped domain has stayed](hook-is-told-that-a-stopped-domain-stayed.md)
+- [The move of a dead source has statistics of zeros](dead-source-is-given-statistics-of-zeros.md)
 - [The order of NFS mounts keeps domains from moving](order-of-nfs-mounts-keeps-domains-in-place.md)
+- [The plan of a staged drain leaves out the reading of local disks](plan-leaves-out-reading-staged-disks.md)
 - [The repeat of a roll's first request runs the whole roll again](repeat-of-a-rolls-first-request-starts-it-again.md)
 - [The repeat of a staged drain that is no longer kept drains its rack again](repeat-of-a-dropped-staged-drain-drains-again.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
@@ -897,9 +977,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
 - [Two returns of two racks each wait for the other](two-returns-of-two-racks-each-wait-for-the-other.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
+- [Unplugged virtio-mem counts as a guest's memory](unplugged-memory-takes-room.md)
+- [`--check` passes settings that name nothing](check-passes-settings-that-name-nothing.md)
 - [`--cpu nan` stands for the default limit](cpu-nan-stands-for-the-default.md)
 - [`--move-definitions` ignores groups' rules and free memory](definitions-ignore-groups-and-room.md)
 - [`--report $FILE --dry-run` really drains if FILE is not set](report-swallows-the-dry-run.md)
+- [`--to` a cordoned host says "no permitted rack"](refusal-hides-a-cordoned-destination.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
 - [`certs issue` acts on earlier names before it refuses a bad one](certs-issue-acts-before-it-refuses.md)
@@ -915,6 +998,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
 - [`vm label --isolated` succeeds, and leaves invalid labels](label-succeeds-and-stays-invalid.md)
 - [`vm label --shared --isolated` shares a guest's pages](shared-and-isolated-together-mean-shared.md)
+- [`vm list` calls a live destination silent after its source is lost](live-destination-is-called-silent.md)
+- [`vm list` omits the domains of a host whose record is unreadable](unreadable-host-hides-its-domains.md)
 - [`vm list` with an empty group or tenant lists every guest](empty-filter-lists-every-guest.md)
 - [`vm move` joins a drain that has finished with its guest](move-joins-a-drain-that-has-finished-with-its-guest.md)
 - [`vm move` says that a guest which it has moved "was not moved"](moved-guest-is-called-not-moved.md)
@@ -923,6 +1008,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm reboot` takes an automatic restart for its own](vm-reboot-takes-a-restart-for-its-own.md)
 - [`vm settle` gives a stranded domain an empty TPM](settle-gives-an-empty-tpm.md)
 - [`vm settle` is refused after a restore](vm-settle-is-refused-after-a-restore.md)
+- [`vm settle` returns while another host still has the definition](settle-returns-while-the-loser-has-its-definition.md)
+- [`vm settle` takes an unreadable record for a move that the store has forgotten](settle-takes-an-unreadable-record-for-a-forgotten-move.md)
+- [`vm show` loses a guest's moves when another guest moves often](vm-show-loses-older-moves.md)
 
 ## The cap is passed (`cap`)
 
@@ -941,29 +1029,39 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A lower cap is acknowledged, and a rack that is cut off from the coordinator passes it](lowered-cap-does-not-reach-a-rack.md)
 - [A lower cap is acknowledged, and a staging between two silent racks passes it](staging-passes-a-lowered-cap-in-silent-racks.md)
 - [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
+- [A member of the store that was away briefly passes the cap](short-absence-of-a-member-passes-the-cap.md)
 - [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
+- [A new leader leaves no room for a call that is stuck](new-leader-leaves-no-room-for-a-stuck-call.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [A repeated `stage` acknowledges a lower cap that no rack has yet](repeated-stage-acknowledges-a-cap-that-no-rack-has.md)
+- [A respelt rack loses its own cap](respelt-rack-loses-its-own-cap.md)
+- [A restored or deleted record of grants counts as complete](lost-record-of-grants-counts-as-complete.md)
 - [A store that has grown passes a cap by itself](grown-store-alone-passes-the-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
 - [Another spelling of its rack frees a control host from the cap](control-host-in-another-spelling-passes-the-cap.md)
 - [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
+- [Each spelling of a rack's name has a whole cap](each-spelling-of-a-rack-has-a-whole-cap.md)
 - [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
 - [Nova migrates an instance by itself if it acts late on Gangway's request](nova-late-request-passes-the-cap.md)
 - [Some handshakes take no grant](handshakes-take-no-grant.md)
+- [The last pages of a staging between two silent racks pass its cap](last-pages-of-a-silent-staging-pass-its-cap.md)
 - [`--cpu` holds on average, and not in each second](cpu-limit-is-passed-in-a-second.md)
 
 ## Pages cross twice (`resends`)
 
+- **Partly fixed:** [The count of resends is too low after a source and its receiver fail](two-failures-hide-the-last-resends.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
 - [A low count of resends is called exact after a source and its receiver die](count-is-called-exact-after-one-receiver-was-out.md)
+- [A new coordinator ends the copy of a disk](new-coordinator-ends-the-copy-of-a-disk.md)
+- [A retried move sends its local disks again](retry-sends-a-disk-again.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
 - [A staged source that its drain leaves out forgets what it has sent](staged-source-forgets-its-pages.md)
 - [A staging misses the failure of a source in a rack that it has entered](staging-misses-the-failure-of-a-source-in-an-entered-rack.md)
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
 - [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
+- [Chunks of local files cross again, uncounted, after a host's failure](chunks-cross-again-uncounted.md)
 - [Isolating a staged domain makes its neighbours' pages cross twice](label-makes-staged-pages-seem-damaged.md)
 - [Large option ROMs cross with each domain](large-option-roms-cross-with-each-domain.md)
 - [Off-rack replicas of two logs repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md)
@@ -984,6 +1082,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A test's small cluster stands still on a busy machine](a-small-cluster-stands-still-on-a-busy-machine.md)
 - [A test's supervisor starts before its run directory exists](a-supervisor-starts-before-its-run-directory-exists.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)
+- [The audit finds pages that no mirror has kept](audit-finds-pages-that-no-mirror-kept.md)
 - [The lab's faults miss nova-compute with libvirt 11.3](nova-faults-miss-under-an-overlay.md)
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)

@@ -10,10 +10,11 @@ Cause: hostile. State: partly fixed.
 An isolated tenant's could have a key of their own. But each host that runs one of its guests needs that key, and a host names its own domains' tenants, so it would get the key by asking. Administrators would have to choose each tenant's hosts first, which was not built.
 **The second fix.** An isolated guest that already runs in a rack is in no index, and answers no search for samples. Its tenant's arriving guests therefore pull pages that it has, once for each rack.
 A destination's daemon that restarts no longer finds pages in isolated guests that have arrived. A tester saw 2,991 counted resends for that, against 1.
-**What is still left.** The fingerprints and samples of isolated guests that move. Two ways were examined:
-- Keeping those out of the index too. That is what `--dedup host` does, and with it a page crosses once for each destination, against promise 5. So the tenant would need one destination in each rack.
-  That refuses a tenant which is larger than a host, or whose guests must be apart, and a redirect would still send pages again.
-- A key that the ledger gives only to the ends of that tenant's moves. A dedup server can name itself as a holder, and is then sent the fetch. Even without the seed, its proofs test a guess, so they need the key too.
-  Then a mirror can serve nothing, or has the key. And a host that wants the key can attract one of those moves by claiming room, which gives it whole pages.
+**The third fix.** The fingerprints and proofs of an isolated tenant have a secret of their own (`dedup/tenant_secrets.h`). The ledger tells it only to hosts that a guest of that tenant, or its staging, names.
+A fetch still names the tenant by the public seed, and its holder looks the secret up. So a dedup server that names itself as the holder learns nothing.
+A log that holds such pages has the secret beside them, for its mirror and for a restarted daemon, which have those pages anyway. The mirror of a domain's records has no pages, and gets no secret.
+We had rejected this, since a host can get the secret by attracting one of those moves. But that gives it whole pages, which the promises allow, and the other hosts of the rack need not be given the same.
+The other way was to keep those guests out of the index, as `--dedup host` does. A page would then cross once for each destination, against promise 5.
+**What is still left.** The pages of tenants that share, for which no fix is possible. And a leader still sees a plan's samples of an isolated guest that is to move.
 
-**The test.** `tests/defects/hostile/leader_samples_a_neighbours_pages.py` and `tests/defects/hostile/host_tests_a_guessed_page.py`. For what is left, `tests/defects/hostile/host_tests_a_guessed_page_of_an_arrival.py`.
+**The test.** `tests/defects/hostile/leader_samples_a_neighbours_pages.py`, `tests/defects/hostile/host_tests_a_guessed_page.py`, and `test_a_neighbour_can_test_its_guesses_at_an_arriving_guest_only_if_that_shares` in `tests/e2e/test_isolated_tenant.py`.

@@ -5,4 +5,4 @@ Cause: stalls. State: fixed.
 **How it showed.** Both disks of the only rack were full. The drain gave up 6 s after its limit.
 **What caused it.** A repair had fetched an image's frames, which counted as work although the disk then took none.
 **The fix.** A repair that ends for lack of space takes its work back.
-**The test.** That seed, in `Simulator.Stalls.RefusedCopy`. A later change can give the seed another story.
+**The test.** `Simulator.RefusedCopy`, a scripted case.

@@ -1,5 +1,5 @@
 # A suspend during a move is undone if libvirtd restarts
-Cause: meanwhile. State: partly fixed.
+Cause: meanwhile. State: fixed.
 
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `f20c487` first describes it.
 **How it showed.** A domain was suspended in the last rounds of its move, and the source's libvirtd was killed. The domain ran again when libvirtd returned.
@@ -11,5 +11,5 @@ An independent tester then found that a libvirtd which gets SIGTERM resumes the 
 The watch now writes the suspend into the hold as soon as it sees it. So the next daemon makes it again too, and gives a `notice` event.
 **What is left.** If the daemon dies before its watch has looked, nothing tells of the suspend. Once QEMU may stop the guest by itself, a `STOP` proves nothing, and only the watch and the monitor count. QEMU also forgets the suspend once it begins to save the devices, which is [the pause](suspend-in-the-pause-is-lost.md).
 **`virsh migrate` [has it too](../libvirts-own-faults.md).** There any failure undoes a suspend from any time in the migration.
-**The test.** `tests/e2e/test_domain_events.py::test_a_suspend_in_the_last_rounds_outlasts_a_restart_of_libvirtd`, and `tests/defects/meanwhile/suspend_just_before_libvirtd_fails_is_undone.py`.
-`tests/e2e/test_domain_late_commands.py` kills the daemon. See also `suspend_just_before_libvirtd_stops_is_undone.py` and `suspend_is_undone_while_the_daemon_stalls.py`. For what is left, `suspend_is_undone_while_the_daemon_is_down.py`.
+**The later fix.** [Perform is no longer run](../no-stream.md), and libvirt resumes nothing when a job ends before it. All of the first fix is deleted.
+**The test.** `tests/e2e/test_domain_late_commands.py::test_a_suspend_in_the_last_rounds_outlasts_the_daemon`, and the scripts `tests/defects/meanwhile/suspend_*`

@@ -8,4 +8,4 @@ Cause: vault. State: fixed.
 **The fix.** A listing's reads go through `Disk`, as all others do, in steps of 100 ms, so that a long listing is not taken for a hang. Whoever wants to store a frame stops waiting once the disk hangs, and the restore goes on without storing.
 The listing that a restarted daemon makes for a drain's index still outwaits the disk, in the background: to give up would have pages cross twice.
 **Its cost.** One more turn of the loop for each 100 ms of a segment's search.
-**The test.** `Logs.StoreNoFrameIfTheDiskBeginsToHangInAListing`, `Logs.AreSearchedInShortSteps`, and that seed, in `Simulator.RestoreOnAHungDisk`. A later change can give the seed another story.
+**The test.** `Logs.StoreNoFrameIfTheDiskBeginsToHangInAListing`, `Logs.AreSearchedInShortSteps`, and the scripted case `Simulator.RestoreOnAHungDisk`.

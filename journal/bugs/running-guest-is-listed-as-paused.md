@@ -5,4 +5,4 @@ Cause: answers. State: fixed.
 **How it showed.** A source's threads hung just before a pause. Its guest ran on, and was listed as `paused`.
 **What caused it.** The pause was noted before the thread that makes it had begun.
 **The fix.** That thread notes it.
-**The test.** That seed, in `Simulator.Stalls.HangBeforeAPause`. A later change can give the seed another story.
+**The test.** `Simulator.HangBeforeAPause`, a scripted case.

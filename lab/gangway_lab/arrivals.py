@@ -1,4 +1,4 @@
-"""Reads a host's log of arrivals (docs/configuration.md)."""
+"""Reads a host's log of arrivals (lab/README.md)."""
 
 import hashlib
 import struct
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from .units import PAGE
 
 HEADER = struct.Struct("<IIQQQQQ")
-ARRIVED, KEPT, SYNCED = 1, 2, 3
+ARRIVED, KEPT, SYNCED, CHUNKS = 1, 2, 3, 4
 DIGEST = 32
 ZERO_PAGE = hashlib.sha256(bytes(PAGE)).digest()[:8]
 
@@ -24,6 +24,8 @@ class Batch:
     kept: bool = False
     synced: bool = False
     kept_ns: int = 0  # 0 if it is not known
+    disk_calls: int = 0  # if so, it is of a local file, and has no pages
+    chunks: bytes = b""  # as `names`, for those that were claimed in the rack
 
 
 def read(file, host):
@@ -33,10 +35,15 @@ def read(file, host):
     while at + HEADER.size <= len(data):
         kind, pages, number, wire_bytes, ns, gang, tenant = HEADER.unpack_from(data, at)
         first, at = at + HEADER.size, at + HEADER.size + pages * DIGEST
-        if kind == ARRIVED and at <= len(data):
-            names = data[first:at].cast("Q")[:: DIGEST // 8].tobytes() if pages else b""
+        if at > len(data):
+            break
+        names = data[first:at].cast("Q")[:: DIGEST // 8].tobytes() if pages else b""
+        if kind == ARRIVED:
             by_id[number] = Batch(host, ns, wire_bytes, gang, tenant, pages, names)
             batches.append(by_id[number])
+        elif kind == CHUNKS:
+            of_disk = dict(kept=True, synced=True, disk_calls=1, chunks=names)
+            batches.append(Batch(host, ns, wire_bytes, gang, tenant, 0, b"", **of_disk))
         elif kind == KEPT and number in by_id:
             by_id[number].kept, by_id[number].kept_ns = True, ns
         elif kind == SYNCED and number in by_id:

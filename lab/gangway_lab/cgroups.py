@@ -5,13 +5,16 @@ Both versions of the kernel's interface are served. A lab's groups are named aft
 
 import contextlib
 import os
+import zlib
 from pathlib import Path
 
+from . import linux
 from .errors import LabError
+from .layout import Layout
 
 _ROOT = Path("/sys/fs/cgroup")
 _PERIOD_US = 100_000  # the kernel's default
-_VERSION_1_NAMES = {"cpu": "cpu", "io": "blkio"}
+_VERSION_1_NAMES = {"cpu": "cpu", "cpuset": "cpuset", "io": "blkio"}
 
 
 def _places(controller):
@@ -54,6 +57,23 @@ def put_in_slice(layout, name, pid):
         Group(f"{layout.network_names()}-{name}", "cpu").add(pid)
 
 
+def confine_domains(layout: Layout, libvirtd: int, cores: set[int]) -> None:
+    """Puts libvirtd in the domains' slice, and keeps the QEMUs that it starts on those cores.
+
+    libvirt gives each QEMU the affinity of the whole machine, which only a cpuset can narrow.
+    """
+    # One name serves both controllers, since version 2 has a process in only one group.
+    name = f"machine-{zlib.crc32(str(sorted(cores)).encode()):08x}"
+    put_in_slice(layout, name, libvirtd)
+    with linux.confined_to(range(os.cpu_count())):
+        if os.sched_getaffinity(0) == cores:  # the lab's own cpuset has no others
+            return
+    with contextlib.suppress(LabError, OSError):
+        group = Group(f"{layout.network_names()}-{name}", "cpuset")
+        group.use_only(cores)
+        group.add(libvirtd)
+
+
 class Group:
     def __init__(self, name, controller):
         self._home, parent = _places(controller)
@@ -72,6 +92,11 @@ class Group:
         else:
             self._write("cpu.cfs_period_us", _PERIOD_US)
             self._write("cpu.cfs_quota_us", quota or -1)
+
+    def use_only(self, cores: set[int]) -> None:
+        self._write("cpuset.cpus", ",".join(map(str, sorted(cores))))
+        if not self._is_version_2:  # a new group has no memory nodes, and so takes no process
+            self._write("cpuset.mems", (self._path.parent / "cpuset.mems").read_text())
 
     def limit_writes(self, device, bytes_per_second):
         disk = f"{os.major(device)}:{os.minor(device)}"

@@ -8,7 +8,7 @@ from pathlib import Path
 from . import persistent, run, units
 from .errors import LabError
 from .scenario import FAULTS, ROLES
-from .spread import driver, machine, packs, plan, probe
+from .spread import driver, floor, machine, packs, plan, probe
 
 
 def _parser():
@@ -100,6 +100,8 @@ def _parser():
         help="one a line: three control hosts, then the scenario's hosts",
     )
 
+    command(floor.floor, "on separate machines: work out the floor for all runs", directory)
+
     sub = command(machine.host, "on separate machines: be one host, until stopped", directory, logs)
     sub.add_argument("--index", type=int, required=True, help="in the list of addresses, from 0")
     sub.add_argument("--data", type=Path, required=True, help="the daemon's data_dir")
@@ -132,11 +134,12 @@ def _parser():
     sub.add_argument("--skew", type=_time, default=0.05, metavar="TIME", help="of clocks (50ms)")
     sub.add_argument(
         "--struck",
-        nargs=2,
+        nargs="+",
         action="append",
         default=[],
-        metavar=("DO", "TARGET"),
-        help="a fault on a host or rack that its machine could not see, such as a partition",
+        metavar="WORD",
+        help="DO TARGET [BEGIN END]: a fault that its machine could not see, such as a partition,"
+        " with its seconds after the command",
     )
     return parser
 

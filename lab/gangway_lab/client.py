@@ -20,14 +20,14 @@ class Client:
         with self._entered():
             return subprocess.Popen(command, stdin=subprocess.DEVNULL, text=True, **options)
 
-    def run(self, *arguments, timeout=10):
+    def run(self, *arguments, timeout=10, statuses=(0,)):
         process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             output, complaint = process.communicate(timeout=timeout)
         except subprocess.TimeoutExpired:
             process.kill()
             output, complaint = process.communicate()[0], f"no answer in {timeout:.0f} s"
-        if process.returncode != 0:
+        if process.returncode not in statuses:
             raise LabError(f"gangway {' '.join(map(str, arguments))}: {complaint.strip()}")
         return output
 

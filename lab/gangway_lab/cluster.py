@@ -17,6 +17,7 @@ from . import (
     isolation,
     libvirt_host,
     linux,
+    local_disks,
     network,
     processes,
     qemu_guests,
@@ -95,9 +96,15 @@ class Cluster:
             own_disk = settings.system_disk and self.loop_disks
             disk = LoopDisk(layout.system_disk(name), 0) if own_disk else None
             self.hosts[name].libvirt = libvirt_host.LibvirtHost(
-                layout, name, settings, site, cores.get(name), disk
+                layout, name, settings, site, cores.get(name), disk, self._images_disk(name)
             )
         return [self.hosts[name].libvirt for name in names]
+
+    def _images_disk(self, host):
+        if not (room := local_disks.most_bytes(self.scenario)):
+            return None
+        files = self.layout.images_disk(host)
+        return LoopDisk(files, 0, more_bytes=room) if self.loop_disks else PlainDisk(files)
 
     def _start_helpers(self):
         counters = uplinks.open_counters(self.network)
@@ -148,11 +155,15 @@ class Cluster:
         for what in self.unmeasured:
             print(f"lab: cannot emulate or measure, with {what}", flush=True)
         self.events.add(
-            "up", disks="ext4" if self.loop_disks else "plain", unmeasured=self.unmeasured
+            "up",
+            disks="ext4" if self.loop_disks else "plain",
+            unmeasured=self.unmeasured,
+            disk_bytes=local_disks.allocated_bytes(layout, self.scenario.leaving()),
         )
 
     def start_domains(self):
         libvirt_host.start_all(self.libvirt_hosts)
+        local_disks.make_all(self.layout, self.scenario)
         linux.in_parallel(self._start_domain, self.scenario.domains())
         for host in self.libvirt_hosts:
             if host.disk:
@@ -160,7 +171,7 @@ class Cluster:
 
     def disks_of(self, name):
         libvirt = self.hosts[name].libvirt
-        return [self.disks[name], *([libvirt.disk] if libvirt and libvirt.disk else [])]
+        return [self.disks[name], *(libvirt.disks if libvirt else [])]
 
     def _start_domain(self, guest):
         domains.make_files(self.layout, guest)

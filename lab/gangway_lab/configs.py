@@ -133,6 +133,7 @@ def write_definitions(layout, scenario, spec_of):
 
 def _describe(family):
     table = {key: value for key, value in dataclasses.asdict(family).items() if value is not None}
+    del table["disks"]  # each has a spec of its own
     if family.burst:
         table["burst"]["for"] = table["burst"].pop("lasts")
     return table

@@ -18,8 +18,18 @@ _LOOP_CONFIGURE = 0x4C0A
 _LOOP_SET_STATUS = 0x4C04
 _LOOP_GET_STATUS = 0x4C05
 _LOOP_AUTOCLEAR_AND_DIRECT_IO = 4 | 16
-_EXT4_SHUTDOWN = 0x8004587D
+_EXT4_SHUTDOWN = 0x8004587D  # XFS has the same call
 _NO_LOG_FLUSH = 2
+
+_FILE_SYSTEM = os.environ.get("GANGWAY_LAB_FILE_SYSTEM", "ext4")
+_FORMAT, _MOUNT_OPTIONS = {
+    "ext4": (
+        f"mkfs.ext4 -q -b {PAGE} -m 0 -T largefile -J size=16 -O ^resize_inode"
+        " -E lazy_itable_init=1,lazy_journal_init=1,nodiscard",
+        "noinit_itable",
+    ),
+    "xfs": (f"mkfs.xfs -q -K -s size={PAGE}", "nouuid"),
+}[_FILE_SYSTEM]
 
 
 @contextlib.contextmanager
@@ -113,15 +123,11 @@ class LoopDisk(PlainDisk):
 
     _attaching = threading.Lock()
 
-    def __init__(self, files, host_memory):
+    def __init__(self, files, host_memory, more_bytes=0):
         super().__init__(files)
         with open(files.disk_image, "wb") as image:
-            image.truncate(max(4 * GIB, 8 * host_memory))
-        lazily = "lazy_itable_init=1,lazy_journal_init=1,nodiscard"
-        linux.tool(
-            *f"mkfs.ext4 -q -b {PAGE} -m 0 -T largefile -J size=16 -O ^resize_inode".split(),
-            *("-E", lazily, files.disk_image),
-        )
+            image.truncate(max(4 * GIB, 8 * host_memory) + more_bytes)
+        linux.tool(*_FORMAT.split(), files.disk_image)
         self._mount()
         self.wipe()  # of lost+found
 
@@ -149,7 +155,7 @@ class LoopDisk(PlainDisk):
                     if error.errno in (errno.EBUSY, errno.ENXIO):  # another lab was quicker
                         return False
                     raise
-            linux.mount(device, self._files.data_dir, "ext4", "noinit_itable")
+            linux.mount(device, self._files.data_dir, _FILE_SYSTEM, _MOUNT_OPTIONS)
             self._device = device
         return True
 

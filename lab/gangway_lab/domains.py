@@ -2,11 +2,12 @@
 
 import os
 import stat
+import string
 import uuid
 import zlib
 from xml.sax.saxutils import escape, quoteattr
 
-from . import linux, qemu_guests, tiny
+from . import linux, local_disks, qemu_guests, tiny
 from .layout import guest_parts
 from .libvirt_host import QEMU_USER_ID
 
@@ -21,10 +22,11 @@ _SMALL_CACHE = "<tcg><tb-cache unit='MiB'>1</tb-cache></tcg>"
 _OWN_DISK_BYTES = 16 << 20
 
 
-def _disk(kind, path, letter, cache, read_only, form="raw"):
+def _disk(kind, path, letter, cache, read_only, form="raw", more=""):
     source = f"<source {'dev' if kind == 'block' else 'file'}={quoteattr(str(path))}/>"
     return (
-        f"<disk type='{kind}' device='disk'><driver name='qemu' type='{form}' cache='{cache}'/>"
+        f"<disk type='{kind}' device='disk'>"
+        f"<driver name='qemu' type='{form}' cache='{cache}'{more}/>"
         f"{source}<target dev='vd{letter}' bus='virtio'/>{'<readonly/>' * read_only}</disk>"
     )
 
@@ -37,7 +39,13 @@ def _disks(layout, guest):
         disks.append(("file", guest.family.pattern or guest_parts() / "pattern.raw", "none", True))
     if guest.family.own_disk:
         disks.append(("block", layout.guest_device(guest.name), "none", False))
-    return [_disk(kind, path, "abc"[n], *rest) for n, (kind, path, *rest) in enumerate(disks)]
+    for disk in guest.family.disks:  # without discard, QEMU's own copy would fill the holes
+        file = local_disks.path(guest, disk)
+        disks.append(("file", file, "none", False, disk.format, " discard='unmap'"))
+    return [
+        _disk(kind, path, letter, *rest)
+        for letter, (kind, path, *rest) in zip(string.ascii_lowercase, disks)
+    ]
 
 
 def _processors(family):

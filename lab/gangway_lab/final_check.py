@@ -5,7 +5,7 @@ import signal
 import struct
 import time
 
-from . import processes, qemu_guests
+from . import disk_check, processes, qemu_guests
 from .errors import LabError
 from .layout import read_lines
 
@@ -30,7 +30,19 @@ def take(cluster, has_power, timeout):
     real_names = {guest.name for guest in cluster.real_guests}
     ask_for_proofs(cluster.layout, {n: each for n, each in copies.items() if n not in real_names})
     qemu_guests.write_proofs(cluster.layout, cluster.real_guests, copies, cluster.guest_network)
-    cluster.events.add("final_check", ns=asked, **found)
+    cluster.events.add("final_check", ns=asked, **found, disks=_check_disks(cluster, **found))
+
+
+def _check_disks(cluster, copies, definitions, **_):
+    """Checks the files that each domain runs on, or else those that it could be started from."""
+
+    def check(guest):
+        running = {copy["host"] for copy in copies[guest.name]}
+        last = read_lines(cluster.layout.guest_log(guest.name))[-1]["host"]
+        hosts = [last] if last in running else definitions[guest.name] or [last]
+        return [each for host in hosts for each in disk_check.problems(cluster.layout, guest, host)]
+
+    return {guest.name: check(guest) for guest in cluster.real_guests if guest.family.disks}
 
 
 def _look(cluster, has_power):

@@ -112,6 +112,13 @@ class Layout:
         """The files of that host's second disk, which has libvirt's folders."""
         return HostFiles(self, f"{name}.system")
 
+    def images_disk(self, name):
+        """The files of that host's disk for its domains' local disks."""
+        return HostFiles(self, f"{name}.images")
+
+    def disk_spec(self, guest, device):
+        return self.guests / f"{guest}.{device}.json"
+
     def guest_spec(self, name):
         return self.guests / f"{name}.spec.json"
 

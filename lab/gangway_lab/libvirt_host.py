@@ -19,6 +19,7 @@ from .errors import LabError
 from .layout import guest_parts
 
 QEMU_USER_ID = 64055  # Debian's for libvirt-qemu
+IMAGES = Path("/var/lib/libvirt/images")
 _TIMEOUT = 300  # seconds, for libvirtd to answer on a loaded machine
 # An overlay must hide these, for modules of two versions do not mix.
 _MODULE_FOLDERS = ("lib/x86_64-linux-gnu/libvirt", "lib/x86_64-linux-gnu/qemu")
@@ -86,9 +87,14 @@ def virsh(files, *arguments):
 
 
 class LibvirtHost:
-    def __init__(self, layout, name, settings, site, cores=None, disk=None):
-        """Its domains run in the network namespace `site`. `disk` is its system disk, if any."""
+    def __init__(self, layout, name, settings, site, cores=None, disk=None, images=None):
+        """Its domains run in the network namespace `site`.
+
+        `disk` is its system disk, if any, and `images` the disk that it has at IMAGES.
+        """
+        self.disks = [each for each in (disk, images) if each]
         self.disk = disk
+        self._images = images and layout.images_disk(name).data_dir
         self.name = name
         self._layout = layout
         self.files = layout.host(name)
@@ -96,7 +102,7 @@ class LibvirtHost:
         self._settings = settings
         self._certificates = layout.certificates
         self.site = site
-        self._cores = cores
+        self._cores = cores or os.sched_getaffinity(0)
         self._daemon = None
         self._shared_cache = guest_parts() / "libvirt-capabilities" / settings.label()
         self._write_configuration(layout)
@@ -111,6 +117,8 @@ class LibvirtHost:
             (root / folder).symlink_to(on_disk)
         for folder in ("etc", "mount-points/libvirt", "lib", "log", _CAPABILITIES):
             (root / folder).mkdir(parents=True, exist_ok=True)
+        if self._images:
+            (root / IMAGES.relative_to("/var")).mkdir(parents=True)
         self.files.libvirt_run.mkdir(exist_ok=True)
         host_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, self.name)
         tls = self._settings.tls
@@ -135,6 +143,7 @@ class LibvirtHost:
         binds = {self.files.libvirt_run: "/run", root / "etc": "/etc/libvirt"}
         binds |= {root / name: f"/etc/{name}" for name in ("passwd", "group", "hosts")}
         binds |= {root / name: f"/var/{name}" for name in ("lib", "log", "cache")}
+        binds |= {self._images: IMAGES} if self._images else {}
         steps = [["hostname", self.name]]
         if overlay := self._settings.overlay:
             for top, folder in ((overlay, "/usr"), (root / "mount-points", "/etc")):
@@ -195,7 +204,7 @@ class LibvirtHost:
                 self._daemon = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/"
                 )
-        cgroups.put_in_slice(self._layout, "machine", self._daemon.pid)  # for its QEMUs to inherit
+        cgroups.confine_domains(self._layout, self._daemon.pid, self._cores)
 
     def _install_certificates(self):
         """Gangway's own, under the names at which libvirt and QEMU look."""

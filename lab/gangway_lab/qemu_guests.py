@@ -38,6 +38,8 @@ def command_line(layout, scenario, guest, guest_network):
     if guest.family.own_disk:
         letter = {"scripted": "a", "disk": "c"}.get(guest.family.qemu, "b")
         words.append(f"lab_own_disk=/dev/vd{letter}")
+    if guest.family.disks:
+        words.append(f"lab_local_disks={','.join(disk.device for disk in guest.family.disks)}")
     if guest.family.uses:
         words.append(f"lab_spec={base64.b64encode(_script(layout, guest).encode()).decode()}")
     return " ".join(words)
@@ -65,7 +67,8 @@ def _wait_for_checks(layout, guests, before, rounds):
         jobs = [job for job, _ in checks(layout, guest.name)[before.get(guest.name, 0) :]]
         if guest.family.is_tiny():  # it checks only when it is asked
             return bool(jobs)
-        return min(jobs.count("memory"), jobs.count(guest.family.qemu)) >= rounds
+        awaited = ("memory", guest.family.qemu, *(disk.device for disk in guest.family.disks))
+        return min(map(jobs.count, awaited)) >= rounds
 
     deadline = time.monotonic() + _TIMEOUT
     while not all(map(reported, guests)) and time.monotonic() < deadline:
@@ -111,7 +114,8 @@ def check_anew(layout, guests):
             host = read_lines(layout.guest_log(guest.name))[-1]["host"]
             asks[host].append(f"inject-nmi {guest.name}")
     linux.in_parallel(lambda h: libvirt_host.virsh(layout.host(h), ";".join(asks[h])), asks)
-    # The second round is one that began after now.
+    # Only the second round from now on is sure to have begun after the guest was asked.
+    before |= {g.name: len(checks(layout, g.name)) for g in guests if not g.family.is_tiny()}
     return {
         guest.name: all(verdict == "ok" for _, verdict in checks(layout, guest.name))
         for guest in _wait_for_checks(layout, guests, before, rounds=2)

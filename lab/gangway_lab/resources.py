@@ -5,7 +5,7 @@ import re
 import shutil
 from pathlib import Path
 
-from . import libvirt_host, qemu_guests
+from . import libvirt_host, local_disks, qemu_guests
 from .errors import LabError
 from .units import MIB, format_bytes
 
@@ -36,9 +36,10 @@ def check(scenario, directory):
         for guest in scenario.leaving()
         if not guest.family.is_tiny()
     )
+    on_disk = 2 * stored + _FOR_THE_STORE + local_disks.needed_bytes(scenario)
     for what, needed, free in (
         ("memory", memory, _available_memory()),
-        (f"disk in {directory}", 2 * stored + _FOR_THE_STORE, shutil.disk_usage(directory).free),
+        (f"disk in {directory}", on_disk, shutil.disk_usage(directory).free),
     ):
         if needed > free:
             raise LabError(

@@ -8,11 +8,13 @@ import time
 from pathlib import Path
 
 from . import (
+    disk_check,
     drain,
     errors,
     final_check,
     isolation,
     linux,
+    local_disks,
     processes,
     qemu_guests,
     reaper,
@@ -111,7 +113,11 @@ def _drain(cluster, arguments):
     qemu_guests.take_snapshots(layout, cluster.real_guests)
     schedule = Schedule(cluster, injector)
     print(f"lab: gangway {' '.join(command[:-2])}", flush=True)
-    events.add("command", writes=final_check.count_writes(layout, scenario), **terms)
+    disks = {
+        "disk_writes": {g.name: disk_check.flushed_writes(layout, g) for g in scenario.domains()},
+        "disk_bytes": local_disks.allocated_bytes(layout, scenario.leaving()),
+    }
+    events.add("command", writes=final_check.count_writes(layout, scenario), **disks, **terms)
     process = cluster.client.start(*command)
     schedule.begin()
     status = drain.wait(process, scenario.deadline)

@@ -9,8 +9,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import units
+from .disk_tables import Disk, read_bases, read_disks
 from .hardware import Hardware, LibvirtSettings, read_hardware, read_settings
 from .tables import REQUIRED, Table, boolean, integer, list_of, number, one_of, text, where
+from .values import compression, plain_name, read_shares, share
 
 # lab/kvm/run says so. That machine is too slow for three members of etcd, and for the usual timeouts.
 ON_EMULATED_MACHINE = "GANGWAY_LAB_EMULATED_MACHINE" in os.environ
@@ -105,6 +107,7 @@ class Family:
     pattern: str | None = None  # what the role "disk" reads, in place of the lab's own copy
     uses: int | None = None  # the memory that the role "scripted" fills and writes
     hardware: Hardware | None = None
+    disks: tuple[Disk, ...] = ()  # local ones
 
     def is_tiny(self) -> bool:
         return self.qemu == "tiny"
@@ -181,13 +184,6 @@ def between(parse, low, high):
     return where(parse, lambda value: low <= value <= high, f"from {low} to {high}")
 
 
-_name = where(
-    text,
-    re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,47}").fullmatch,
-    "up to 48 letters, digits, dots, dashes and underscores",
-)
-_share = between(number, 0, 1)
-_compress = between(number, 1, 32)
 _pages = where(
     units.size, lambda size: size > 0 and size % units.PAGE == 0, "a positive multiple of 4KiB"
 )
@@ -201,7 +197,8 @@ def load(file, images_in=None, needs_drain=True):
     racks = _read_racks(top)
     pools = _read_pools(top.table("pools", {}))
     libvirt = read_settings(top.table("libvirt", {}))
-    guests = _read_guests(top.tables("vms", []), racks, pools, images_in or file.parent, libvirt)
+    bases, images_in = read_bases(top.table("bases", {}), racks), images_in or file.parent
+    guests = _read_guests(top.tables("vms", []), racks, pools, bases, images_in, libvirt)
     link = core.take("link", positive(units.bit_rate))
     rack_names = list_of(one_of(racks))
     some_racks = where(rack_names, len, "one rack or more")
@@ -234,7 +231,7 @@ def load(file, images_in=None, needs_drain=True):
 def _read_racks(top):
     racks = {}
     for table in top.tables("racks"):
-        name = table.take("name", _name)
+        name = table.take("name", plain_name)
         if name in racks or name in ROLES or name in CONTROL_HOSTS:
             raise table.error("name", f"{name} is taken")
         if len(racks) == MAX_RACKS:
@@ -257,17 +254,17 @@ def _read_pools(tables):
             name,
             size=table.take("size", _pages),
             skew=table.take("skew", between(number, 0, 10), 1.0),
-            compress=table.take("compress", _compress, 2.0),
+            compress=table.take("compress", compression, 2.0),
         )
         table.finish()
     return pools
 
 
-def _read_guests(tables, racks, pools, images_in, libvirt):
+def _read_guests(tables, racks, pools, bases, images_in, libvirt):
     guests, names = [], set()
     dealt, used = collections.Counter(), collections.Counter()
     for table in tables:
-        family = _read_family(table, racks, pools, images_in)
+        family = _read_family(table, racks, pools, bases, images_in)
         if family.name in names:
             raise table.error("name", f"{family.name} is taken")
         if family.is_tiny() and not libvirt.ownership:
@@ -286,30 +283,34 @@ def _read_guests(tables, racks, pools, images_in, libvirt):
     return tuple(guests)
 
 
-def _read_family(table, racks, pools, images_in):
+def _read_family(table, racks, pools, bases, images_in):
     qemu = _read_qemu(table)
     image = table.take("image", text, None)
     for key in ("zero", "pools"):
         if image and key in table:
             raise table.error(key, "image takes its place; give one or the other")
     family = Family(
-        name=table.take("name", _name),
+        name=table.take("name", plain_name),
         rack=table.take("rack", one_of(racks)),
         count=table.take("count", between(integer, 1, 1_000_000)),
         memory=table.take("memory", _pages),
         tenant=table.take("tenant", text, ""),
         isolated=table.take("isolated", boolean, False),
-        zero=table.take("zero", _share, 0.0),
-        pools=_read_shares(table.table("pools", {}), pools),
-        compress=table.take("compress", _compress, 2.0),
+        zero=table.take("zero", share, 0.0),
+        pools=read_shares(table.table("pools", {}), pools),
+        compress=table.take("compress", compression, 2.0),
         dirty=table.take("dirty", units.byte_rate, 0),
-        hot=table.take("hot", _share, 0.05),
+        hot=table.take("hot", share, 0.05),
         writes=_read_writes(table),
         burst=_read_burst(table.table("burst")) if "burst" in table else None,
         busy=table.take("busy", between(number, 0, 1024), 0.0),
         image=image and str(Path(images_in).absolute() / image),
         **qemu,
     )
+    if "disks" in table and family.qemu != "scripted":
+        raise table.error("disks", 'only a domain with the role "scripted" can have local disks')
+    disks = read_disks(table, family.rack, int(family.own_disk), pools, bases)
+    family = dataclasses.replace(family, disks=disks)
     table.finish()
     if family.zero + sum(family.pools.values()) > 1 + 1e-9:
         raise table.error("pools", "these shares and zero add up to more than 1")
@@ -340,16 +341,10 @@ def _read_qemu(table):
     return keys
 
 
-def _read_shares(table, known):
-    shares = {name: table.take(name, _share) for name in known if name in table}
-    table.finish()
-    return shares
-
-
 def _read_writes(table):
     if "writes" not in table:
         return DEFAULT_WRITES
-    shares = _read_shares(table.table("writes"), DEFAULT_WRITES)
+    shares = read_shares(table.table("writes"), DEFAULT_WRITES)
     if not math.isclose(sum(shares.values()), 1, abs_tol=1e-6):
         raise table.error("writes", f"the shares add up to {sum(shares.values()):g}, not 1")
     return dict.fromkeys(DEFAULT_WRITES, 0.0) | shares

@@ -83,10 +83,12 @@ def _find_lines(text):
 
     for number, line in enumerate(text.splitlines(), 1):
         if header := re.match(r"\s*(\[\[?)([^\]]+)\]", line):
-            first, *rest = split(header[2])
-            if header[1] == "[[" and not rest:
-                rows[first] = rows.get(first, -1) + 1
-            table = (first, rows[first], *rest) if first in rows else (first, *rest)
+            table, parts = (), split(header[2])
+            for depth, part in enumerate(parts, 1):
+                table += (part,)
+                if header[1] == "[[" and depth == len(parts):
+                    rows[table] = rows.get(table, -1) + 1
+                table += (rows[table],) if table in rows else ()
             path = table
         elif key := re.match(r"\s*([^#=\[{]+)=", line):
             path = table + split(key[1])

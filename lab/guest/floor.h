@@ -4,16 +4,24 @@
 #include <string>
 #include <vector>
 
+#include "disk.h"
 #include "spec.h"
 
 namespace lab {
 
 // A guest at the instant of the drain's command: leaving, or in a permitted destination rack.
 struct Snapshot {
+  struct LocalDisk {
+    DiskSpec spec;
+    uint64_t writes = 0;
+    bool base_must_cross = false;  // no permitted destination has it
+  };
+
   Spec spec;
   uint64_t writes = 0;
   std::string rack;
   bool leaving = true;
+  std::vector<LocalDisk> disks;
 };
 
 // README.md defines each figure.

@@ -24,7 +24,6 @@ constexpr size_t kMaxRequestBytes = 65536;
 constexpr double kMinSleep = 0.001;   // a fast writer writes in batches
 constexpr double kMaxBatch = 0.002;   // after which it looks for requests
 constexpr double kMaxBacklog = 0.25;  // a guest that the machine starves loses older writes
-constexpr double kHoldLapses = 2;
 
 double seconds() { return static_cast<double>(monotonic_ns()) * 1e-9; }
 
@@ -96,13 +95,13 @@ class Instance {
     } while (owed_ > 0 && seconds() < clock_ + kMaxBatch);
   }
 
-  void hold(double share) {
+  void hold(double share, double for_seconds = 0) {
     if (state_ != State::kRunning) return;
     keep_time();
     if (share != held_) event_log_.held(share);
     held_ = share;
     busy_.set_pace(1 - share);
-    held_until_ = clock_ + kHoldLapses;
+    held_until_ = clock_ + for_seconds;
   }
 
   void pause(Stop stop = Stop::kPause) {
@@ -156,7 +155,8 @@ class Instance {
     } else if (request == "quiesce") {
       quiesce();
     } else if (request.starts_with("slow ")) {
-      hold(std::clamp(std::stod(std::string(request.substr(5))), 0.0, 0.999));
+      const std::string share(request.substr(5)), for_seconds(request.substr(request.rfind(' ')));
+      hold(std::clamp(std::stod(share), 0.0, 0.999), std::stod(for_seconds));
     } else if (request == "save") {
       if (state_ == State::kRunning) throw std::runtime_error("it is running");
       if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");

@@ -16,7 +16,8 @@ add_library(like_nfs MODULE like_nfs.cc)
 set_target_properties(like_nfs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
 add_dependencies(qemu_probe like_nfs)
 
-add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
+add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc local_disk.cc
+               ../guest/content.cc ../guest/disk.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/spec.cc ../guest/system.cc)
 target_link_libraries(workload crypto -static)
 # QEMU emulates vector instructions by calls, so plain ones fill and check memory faster.

@@ -13,6 +13,11 @@ namespace {
 
 bool is_on_nfs(const char* path) { return std::strstr(path, "/guests/nfs") != nullptr; }
 
+// The guests' kernel serves every lab of a build, and a lab that ends never lowers such a count.
+bool counts_users(const char* path) {
+  return !is_on_nfs(path) && std::strstr(path, "/lib/gangway-lab/") == nullptr;
+}
+
 int describe_file_system(const char* path, auto* found) {
   const auto result = static_cast<int>(syscall(SYS_statfs, path, found));
   if (result == 0 && is_on_nfs(path)) found->f_type = NFS_SUPER_MAGIC;
@@ -34,7 +39,7 @@ int statfs64(const char* path, struct statfs64* found) noexcept {
 }
 
 ssize_t getxattr(const char* path, const char* name, void* value, size_t size) noexcept {
-  if (!is_on_nfs(path)) return syscall(SYS_getxattr, path, name, value, size);
+  if (counts_users(path)) return syscall(SYS_getxattr, path, name, value, size);
   errno = ENOTSUP;
   return -1;
 }

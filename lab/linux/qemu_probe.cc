@@ -109,6 +109,10 @@ class Probe final : public Subject {
     if (!running_ && std::exchange(stop_, Stop::kPause) == Stop::kQuiet)
       event_log_.wait_if_held_paused();
   }
+  void saving(bool has_ended) {
+    stop_ = Stop::kPause;
+    if (has_ended) event_log_.wait_if_held_paused();
+  }
 
   uint64_t writes() const override { return 0; }
   std::string sha256() const override {
@@ -191,3 +195,8 @@ void run_the_labs_script(int argc, char** argv) {
 
 }  // namespace
 }  // namespace lab
+
+// For qemu_probe_loader.cc.
+extern "C" [[gnu::visibility("default")]] void lab_note_save(bool has_ended) {
+  if (lab::probe != nullptr) lab::probe->saving(has_ended);
+}

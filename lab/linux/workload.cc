@@ -14,6 +14,7 @@
 
 #include "guest/machine.h"
 #include "linux/kvm_jobs.h"
+#include "linux/local_disk.h"
 
 namespace lab {
 namespace {
@@ -47,6 +48,14 @@ std::string count_of_nmis() {
   return line;
 }
 
+// Each call says whether `virsh inject-nmi` was used since the last one.
+std::function<bool()> watch_for_nmis() {
+  return [nmis = count_of_nmis()]() mutable {
+    const std::string now = count_of_nmis();
+    return now != std::exchange(nmis, now);
+  };
+}
+
 // An emulated guest of any size, within a real one. Its proof stops its writes for many seconds, so
 // it makes one only when the lab asks, with `virsh inject-nmi`.
 [[noreturn]] void follow_script(const Spec& spec) {
@@ -56,10 +65,9 @@ std::string count_of_nmis() {
   const std::span memory(static_cast<uint8_t*>(mapped), size);
   Machine machine(spec, memory);
   machine.boot();
-  std::string nmis = count_of_nmis();
+  const std::function<bool()> is_asked = watch_for_nmis();
   for (bool ok = true;; report("scripted", ok)) {
-    if (const std::string now = count_of_nmis(); now != std::exchange(nmis, now))
-      ok = ok && machine.is_intact();
+    if (is_asked()) ok = ok && machine.is_intact();
     for (int step = 0; step < 50; ++step) {
       const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds(20);
       for (uint64_t due = machine.pass(0.02); due > 0; --due) {
@@ -212,6 +220,8 @@ int main(int argc, char** argv) {
   if (job == "memory") check_memory(number(2), number(3) * kMiB, number(4));
   if (job == "disk") check_disk(words.at(2));
   if (job == "own_disk") check_own_disk(words.at(2));
+  if (job == "local_disk")
+    use_local_disk(words.at(2), watch_for_nmis(), [&](bool ok) { report(words[2].c_str(), ok); });
   if (job == "scripted") follow_script(read_spec(words.at(2)));
   if (job == "churn") churn(number(2) * kMiB, [](bool ok) { report("churn", ok); });
   if (job == "steady")

@@ -14,8 +14,8 @@ from .site import Site
 _SERVERS = {"vm-1": "r01-h01", "vm-2": "r01-h01", "vm-3": "r01-h02"}
 
 
-def up(site: Site) -> None:
-    cloud.up(site, _SERVERS)
+def up(site: Site, local_disks: bool) -> None:
+    cloud.up(site, _SERVERS, local_disks=local_disks)
     print(f"nova-lab: up; try `{site.on_controller} openstack server list`")
     print(f"nova-lab: use GANGWAY_CONFIG={site.lab.client_config}")
 
@@ -46,6 +46,7 @@ def main() -> None:
     commands.add_parser("demo", help="start a cloud, drain a rack of it, and end it")
     for command in (starting, ending):
         command.add_argument("--dir", type=Path, required=True, help="the cloud's directory")
+    starting.add_argument("--local-disks", action="store_true", help="share no instances' folder")
     ending.add_argument("--keep-logs", action="store_true", help="leave the directory")
     arguments = parser.parse_args()
     cloud.stop_on_signals()
@@ -53,7 +54,7 @@ def main() -> None:
         if arguments.command == "demo":
             demo()
         elif arguments.command == "up":
-            up(Site(arguments.dir))
+            up(Site(arguments.dir), arguments.local_disks)
         else:
             cloud.down(Site(arguments.dir), arguments.keep_logs)
     except (LabError, OSError) as error:

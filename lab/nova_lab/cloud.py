@@ -1,7 +1,6 @@
 """Starts and ends a whole cloud."""
 
 import contextlib
-import fcntl
 import multiprocessing
 import os
 import shutil
@@ -16,13 +15,12 @@ from gangway_lab import linux, reaper
 from gangway_lab.errors import BadInput, LabError
 from gangway_lab.scenario import CONTROL_HOSTS
 
-from . import computes, controller, instances, settings
+from . import computes, controller, instances, packages, settings
 from .settings import Sections
-from .site import BIN, SOURCE, Site
+from .site import BIN, Site
 
 HOSTS = Path(__file__).resolve().with_name("hosts.toml")
 _GUEST_PARTS = BIN.parent / "lib/gangway-lab"
-_PACKAGES = BIN.parent / "openstack"
 
 
 def stop_on_signals() -> None:
@@ -31,25 +29,18 @@ def stop_on_signals() -> None:
         signal.signal(number, signal.default_int_handler)
 
 
-def unpack() -> Path:
-    """Returns the folder that has OpenStack's /usr. Several processes may call this at once."""
-    with _PACKAGES.with_suffix(".lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (_PACKAGES / "usr").exists():
-            print(f"nova-lab: unpacking OpenStack into {_PACKAGES}", flush=True)
-            linux.tool(SOURCE / "tools/unpack-openstack", _PACKAGES)
-    return _PACKAGES
-
-
 @contextlib.contextmanager
 def temporary(
-    servers: Mapping[str, str], hosts: Path = HOSTS, **changes: Mapping[str, object]
+    servers: Mapping[str, str],
+    hosts: Path = HOSTS,
+    local_disks: bool = False,
+    **changes: Mapping[str, object],
 ) -> Iterator[Site]:
     """Its logs are kept after an exception."""
     scratch = os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
     site = Site(Path(tempfile.mkdtemp(prefix="gangway-nova-", dir=scratch)))
     site.root.chmod(0o711)  # for a QEMU that is not root
-    up(site, servers, hosts, **changes)
+    up(site, servers, hosts, local_disks, **changes)
     try:
         yield site
     except BaseException:
@@ -60,7 +51,11 @@ def temporary(
 
 
 def up(
-    site: Site, servers: Mapping[str, str], hosts: Path = HOSTS, **changes: Mapping[str, object]
+    site: Site,
+    servers: Mapping[str, str],
+    hosts: Path = HOSTS,
+    local_disks: bool = False,
+    **changes: Mapping[str, object],
 ) -> None:
     """`servers` has each instance's host, by its name. `changes` are sections of OpenStack's settings."""
     if os.geteuid() != 0:
@@ -69,10 +64,15 @@ def up(
         raise BadInput(f"{site.root} is not empty; if it has a cloud, take that down first")
     if not (_GUEST_PARTS / "kernel").exists():
         raise LabError(f"{_GUEST_PARTS} has no guest; run `make linux-guest` first")
-    unpack()
-    site.create(
-        _PACKAGES, SOURCE / "nova-driver/gangway_nova", settings.environment(site, _PACKAGES)
-    )
+    if local_disks and not shutil.which("genisoimage"):
+        raise LabError("config drives need genisoimage; install that package first")
+    openstack = packages.openstack()
+    site.create(openstack, packages.DRIVER, settings.environment(site, openstack))
+    if local_disks:
+        site.local_disks.touch()
+    if newer := packages.newer_nova():
+        packages.write_way_in(newer, site.newer_nova.parent)
+        packages.copy_traits(newer, site.home / packages.MODULES)
     # A process can be ended in mid-step. Threads would go on starting services during the clean-up.
     builder = multiprocessing.Process(target=_build, args=[site, servers, changes])
     try:

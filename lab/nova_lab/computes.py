@@ -70,7 +70,8 @@ def _join_uplink(site: Site, host: Compute) -> None:
 
 def start(site: Site, hosts: list[Compute]) -> None:
     """Returns once Nova can place an instance on each."""
-    site.instances.mkdir(parents=True, exist_ok=True)
+    for host in hosts:
+        site.instances_of(host.name).mkdir(parents=True, exist_ok=True)
     linux.in_parallel(lambda host: boot(site, host), hosts)
     api = Api(site)
 

@@ -1,17 +1,20 @@
 """Starts the controller: the database, the message queue, and OpenStack's central services."""
 
-import sys
-
 from gangway_lab import linux
 
-from . import settings
+from . import packages, settings
 from .api import CINDER, GLANCE, KEYSTONE, LOGIN, NEUTRON, NOVA, PLACEMENT, REGION
 from .api import Api, wait_for_port
-from .site import CONTROLLER, PATIENCE, Compute, Site
+from .site import CONTROLLER, PATIENCE, Compute, Site, Word
 
 _EPMD_PORT = 4369
 _MARIADB_PORT = 3306
 _RABBITMQ_PORT = 5672
+# From 2025.2 on, Nova's API is only a WSGI application.
+_NOVA_API = f"""import socketserver, wsgiref.simple_server as wsgi
+from nova.wsgi.osapi_compute import application
+class Server(socketserver.ThreadingMixIn, wsgi.WSGIServer): request_queue_size = 64
+wsgi.make_server("", {NOVA.port}, application, Server).serve_forever()"""
 
 
 def start(site: Site) -> None:
@@ -23,21 +26,37 @@ def start(site: Site) -> None:
     linux.in_parallel(lambda step: step(site), steps, threads=len(steps))
     # These look Placement up as they start.
     site.start("neutron-server", "neutron-server", settings.option(site, "neutron"))
-    for part in ("conductor", "scheduler", "api_os_compute"):
+    for part in ("conductor", "scheduler"):
         start_service(site, "nova", part)
+    _start_nova_api(site)
     for service in (GLANCE, NEUTRON, CINDER, NOVA):
         wait_for_port(site, service.port)
 
 
 def start_service(site: Site, project: str, part: str, on: Compute | None = None) -> None:
-    """Calls the service's entry point. Debian's libraries come without the scripts for that."""
-    code = f"import {project}.cmd.{part} as service; raise SystemExit(service.main())"
-    config = settings.option(site, project, on)
-    site.start(f"{project}-{part}", sys.executable, "-c", code, config, on=on)
+    site.start(f"{project}-{part}", *_entry_point(site, project, part, on), on=on)
 
 
 def manage(site: Site, project: str, *arguments: str) -> None:
-    site.run(f"{project}-manage", settings.option(site, project), *arguments)
+    if project == "nova":
+        site.run("env", *_entry_point(site, project, "manage"), *arguments)
+    else:
+        site.run(f"{project}-manage", settings.option(site, project), *arguments)
+
+
+def _entry_point(site: Site, project: str, part: str, on: Compute | None = None) -> list[Word]:
+    """A command that calls it. Debian's libraries come without the scripts for that."""
+    code = f"import {project}.cmd.{part} as service; raise SystemExit(service.main())"
+    way_in = [site.newer_nova] if project == "nova" and site.newer_nova.exists() else []
+    return [*way_in, packages.PYTHON, "-c", code, settings.option(site, project, on)]
+
+
+def _start_nova_api(site: Site) -> None:
+    newer = packages.newer_nova()
+    if not newer or (newer / packages.MODULES / "nova/cmd/api_os_compute.py").exists():
+        return start_service(site, "nova", "api_os_compute")
+    files = f"OS_NOVA_CONFIG_FILES={settings.NOVA_PASTE};{site.etc}/nova.conf"
+    site.start("nova-api", "env", files, site.newer_nova, packages.PYTHON, "-c", _NOVA_API)
 
 
 def _start_queue(site: Site) -> None:

@@ -25,7 +25,9 @@ _COMMAND_LINE = "console=ttyS0 quiet no_timer_check rdinit=/guest-init"
 def prepare(site: Site, guest_parts: Path) -> None:
     """Makes what all instances share."""
     api = Api(site)
-    api.create(NOVA, "/flavors", id=_FLAVOR, name="tiny", vcpus=1, ram=192, disk=1)
+    is_local = site.local_disks.exists()
+    disks = {"disk": 1} | ({"OS-FLV-EXT-DATA:ephemeral": 1, "swap": 256} if is_local else {})
+    api.create(NOVA, "/flavors", id=_FLAVOR, name="tiny", vcpus=1, ram=192, **disks)
     provider = {"provider:network_type": "flat", "provider:physical_network": PHYSICAL_NETWORK}
     network = api.create(NEUTRON, "/v2.0/networks", name="guests", **provider)["id"]
     subnet = {"cidr": "172.16.1.0/24", "ip_version": 4, "enable_dhcp": False}
@@ -45,7 +47,8 @@ def prepare(site: Site, guest_parts: Path) -> None:
         "ramdisk_id": add_image("initrd", "ari", "ari", initrd),
         "os_command_line": _COMMAND_LINE,
     }
-    add_image("guest", "raw", "bare", bytes(2**20), id=_IMAGE, **boot)
+    content = b"root" + os.urandom(2**23 - 4) if is_local else bytes(2**20)
+    add_image("guest", "raw", "bare", content, id=_IMAGE, **boot)
     for number in range(1, MOST + 1):
         _enable_probe(site, f"instance-{number:08x}")
     site.wait_for("storage", lambda: api.get(CINDER, "/scheduler-stats/get_pools")["pools"])
@@ -95,6 +98,7 @@ def launch(site: Site, name: str, host: str) -> str:
         host=host,
         flavorRef=_FLAVOR,
         imageRef=_IMAGE,
+        config_drive=site.local_disks.exists(),
         networks=[{"port": port["id"]}],
         block_device_mapping_v2=[root, attachment],
     )

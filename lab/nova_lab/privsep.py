@@ -4,8 +4,8 @@ Zed's oslo.log makes those locks eventlet's, but the helper has real threads. Wh
 once, one may never wake, and the request that it serves hangs for good.
 """
 
-from oslo_log import log  # type: ignore[import]
-from oslo_privsep import daemon  # type: ignore[import]
+from oslo_log import log
+from oslo_privsep import daemon
 
 log._fix_eventlet_logging = lambda: None
 daemon.helper_main()

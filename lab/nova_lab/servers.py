@@ -106,7 +106,7 @@ class Server:
     def migrate(self, host: str) -> None:
         """By Nova's own live migration."""
         before = len(self.migrations())
-        self.act("os-migrateLive", {"host": host, "block_migration": False})
+        self.act("os-migrateLive", {"host": host, "block_migration": "auto"})
 
         def ends() -> list[str]:
             return [m["status"] for m in self.migrations()[before:] if m["status"] in _ENDED]
@@ -173,6 +173,10 @@ class Server:
                 home * runs,
             ),
         }
+        if self._site.local_disks.exists():
+            hosts = [host.name for host in self._site.computes()]
+            folders = [host for host in hosts if (self._site.instances_of(host) / self.id).exists()]
+            found_and_wanted["folders"] = folders, home
         return {party: pair for party, pair in found_and_wanted.items() if pair[0] != pair[1]}
 
     def wait_for_agreement(self) -> None:
@@ -193,9 +197,12 @@ class Server:
         if (found := (self.details()["status"], self.rack())) != ("ACTIVE", rack):
             raise LabError(f"{self.domain} should run in {rack}, but Nova has {found}")
         self.echo()
-        console = (self._site.instances / self.id / "console.log").read_bytes
-        before = {check: console().count(check) for check in (b"check own_disk", b"check memory")}
+        console = (self._site.instances_of(self.host()) / self.id / "console.log").read_bytes
+        checks = [b"check own_disk", b"check memory"]
+        if self._site.local_disks.exists():
+            checks += [b"check /dev/vda", b"check /dev/vdb", b"check /dev/vdc"]
+        before = {check: console().count(check) for check in checks}
         for check, count in before.items():
             self._site.wait_for(check.decode(), lambda: console().count(check) > count + 1)
         if b"FAILED" in console():
-            raise LabError(f"{self.domain} has found its memory or its volume damaged")
+            raise LabError(f"{self.domain} has found its memory or a disk damaged")

@@ -8,11 +8,12 @@ from pathlib import Path
 from gangway_lab import tables
 
 from .api import KEYSTONE, LOGIN
-from .site import CONTROLLER, PATIENCE, Compute, Site, Word
+from .site import CONTROLLER, LOCAL_INSTANCES, PATIENCE, Compute, Site, Word
 
 DATABASES = "keystone placement glance neutron cinder nova nova_api nova_cell0".split()
 PHYSICAL_NETWORK = "guests"
 PROVIDER_BRIDGE = "br-guests"
+NOVA_PASTE = "/usr/share/nova-common/api-paste.ini"
 PEERS = "peers"  # in each host's /run: a link to every host's libvirt, named by its address
 
 _MEMCACHED = f"{CONTROLLER}:11211"
@@ -153,7 +154,7 @@ def _of_controller(site: Site) -> dict[str, Sections]:
             "DEFAULT": {"osapi_compute_workers": 1},
             "database": _database("nova"),
             "api_database": _database("nova_api"),
-            "wsgi": {"api_paste_config": "/usr/share/nova-common/api-paste.ini"},
+            "wsgi": {"api_paste_config": NOVA_PASTE},
             "conductor": {"workers": 1},
             "scheduler": {"workers": 1},
             "quota": {"driver": "nova.quota.NoopQuotaDriver"},
@@ -179,8 +180,9 @@ def _of_compute(site: Site, host: Compute) -> dict[str, Sections]:
             "DEFAULT": {
                 "my_ip": host.address,
                 "compute_driver": "gangway.Driver",
-                "max_concurrent_live_migrations": 0,
-                "instances_path": site.instances,
+                "max_concurrent_live_migrations": 100,
+                "instances_path": LOCAL_INSTANCES if site.local_disks.exists() else site.instances,
+                "default_ephemeral_format": "ext4",
             },
             "libvirt": {
                 "virt_type": "qemu",

@@ -21,6 +21,7 @@ SOURCE = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("GANGWAY_BIN", SOURCE / "build/bin")).resolve()
 CONTROLLER = "192.168.0.1"  # in the lab's namespaces, which have no route to any other network
 PATIENCE = 600  # seconds for any one step, on a loaded machine
+LOCAL_INSTANCES = Path("/var/lib/nova/instances")  # on each host
 
 Word = str | Path
 
@@ -43,7 +44,9 @@ class Site:
         self.logs = self.home / "log"
         self.state = self.home / "state"
         self.gates = self.home / "gates"  # see volumes.py
+        self.newer_nova = self.home / "newer-nova/enter"  # if it has one; see packages.py
         self.instances: Path = self.lab.guests / "nfs"
+        self.local_disks = self.home / "local-disks"  # exists if the hosts do not share that folder
         self.on_controller = self.root / "controller"
         self.core = self.network_of("core")
         self._enter = self.home / "enter"
@@ -51,6 +54,12 @@ class Site:
 
     def network_of(self, part: str) -> Path:
         return network.NAMES / f"{self.lab.network_names()}-{part}"
+
+    def instances_of(self, host: str) -> Path:
+        """Where this machine has that host's instances' folder."""
+        if not self.local_disks.exists():
+            return self.instances
+        return self.lab.host(host).libvirt / LOCAL_INSTANCES.relative_to("/var")
 
     def computes(self) -> list[Compute]:
         found: list[Compute] = []

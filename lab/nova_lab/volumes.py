@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from cinder.volume.driver import CONF, VolumeDriver  # type: ignore[import]
+from cinder.volume.driver import CONF, VolumeDriver
 
 from gangway_lab import linux
 from gangway_lab.libvirt_host import QEMU_USER_ID

@@ -3,11 +3,13 @@
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
 from nova.compute.manager import ComputeManager
+from nova.virt.libvirt.utils import get_instance_path
 
 from . import history, peers
 from .agent import Agent, AgentError
@@ -90,9 +92,20 @@ class Admission:
             runs = bool(host) and peers.runs_guest(self.manager, host, instance)
             if runs:
                 return f"it runs on {host}"
+            disks = peers.disks_on(self.manager, host, instance) if host and runs is False else runs
+            if disks is None and status == "error" and self._would_get_blank_disks(instance):
+                return f"{host} may have its local disks; if that is off, force its service down"
+            if disks == "whole":
+                return f"{host} has a copy of its local disks; see `gangway vm list`"
+            if disks == "owned" and host != self.manager.host:
+                return f"its local disks are on {host}; evacuate it to that host"
             if runs is None and status not in history.FAILED:
                 return f"it may have moved to {host}; if that is off, force its service down"
         return ""
+
+    def _would_get_blank_disks(self, instance: objects.Instance) -> bool:
+        """An evacuation finds its folder only on shared storage."""
+        return instance.host != self.manager.host and not Path(get_instance_path(instance)).exists()
 
 
 def _leaving_state_as_it_is(reason: str) -> Exception:

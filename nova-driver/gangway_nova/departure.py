@@ -14,7 +14,7 @@ from oslo_serialization import jsonutils
 
 from . import peers
 from .agent import Agent, Claim, persist
-from .history import find_instance, find_migrations, later_than, unfinished
+from .history import FAILED, find_instance, find_migrations, later_than, unfinished
 from .records import Records
 
 _STATUS = {"moved": "completed", "stayed": "failed", "cancelled": "cancelled", "unknown": "error"}
@@ -92,6 +92,9 @@ class Departure:
         uuid = self.claim.instance
         if outcome == "unknown" and persist(f"look for {uuid}", lambda: self._has_arrived(context)):
             outcome = "moved"
+        # Its ports and volumes have been given back by then, so only an evacuation can follow it.
+        if outcome == "moved" and persist(f"look for {uuid}", lambda: self._was_awarded(context)):
+            outcome = "unknown"
         _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
         self.may_move = False
         locked = utils.synchronized(uuid)
@@ -119,6 +122,19 @@ class Departure:
             return False
         return bool(peers.runs_guest(self._manager, migration.dest_compute, instance))
 
+    def _was_awarded(self, context: contexts.RequestContext) -> bool:
+        """Whether an administrator has chosen the destination's disks, after Nova had given up."""
+        if self._data.is_shared_instance_path:
+            return False
+        instance, there = (
+            find_instance(context, self.claim.instance),
+            self._data.migration.dest_compute,
+        )
+        if not instance or not find_migrations(uuid=self.claim.migration, status=list(FAILED)):
+            return False
+        is_stopped = peers.runs_guest(self._manager, there, instance) is False
+        return is_stopped and peers.disks_on(self._manager, there, instance) == "owned"
+
     def _is_open(self, instance: objects.Instance) -> bool:
         is_ours = instance and instance.host == self._manager.host
         return bool(is_ours and unfinished(uuid=self.claim.migration))
@@ -144,7 +160,10 @@ class Departure:
         vifs = self._data.vifs if "vifs" in self._data else []
         network = NetworkInfo.hydrate([vif.source_vif for vif in vifs])
         driver.post_live_migration(context, instance, volumes, self._data)
-        driver.post_live_migration_at_source(context, instance, network)
+        if instance.host == manager.host:
+            driver.post_live_migration_at_source(context, instance, network)
+        else:  # that would also power down the instance's cores, which are now another host's
+            driver.unplug_vifs(instance, network)
         if not self._data.is_shared_instance_path:
             driver.delete_instance_files(instance)
 

@@ -19,9 +19,10 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.utils import get_instance_path
 from oslo_config import cfg
 
-from . import history, peers
+from . import history, peers, threads
 from .admission import Admission
 from .agent import REQUEST_ID_PREFIX, Agent, AgentError, Claim, persist
+from .block_migrations import BlockMigrations
 from .departure import Departure, logging_failure
 from .finisher import Finisher
 from .gate import Gate
@@ -30,12 +31,14 @@ from .orders import WaitingOrders
 from .ports import free_ports
 from .preparations import Preparations
 from .records import Records, settle
+from .threads import SharedList
 
 CONF.register_opt(
     cfg.StrOpt("directory", default="/var/lib/gangway-nova", help="gangwayd's nova.directory."),
     group="gangway",
 )
 _POLL_SECONDS = 1
+_PAUSES = events.EVENT_LIFECYCLE_PAUSED, events.EVENT_LIFECYCLE_MIGRATION_COMPLETED
 _GUEST_AGENTS_SOCKET = "/var/lib/libvirt/qemu/org.qemu.guest_agent.0.{}.sock"  # as Nova names it
 
 _log = logging.getLogger(__name__)
@@ -47,9 +50,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._manager = virtapi._compute
         self._agent = Agent(Path(CONF.gangway.directory))
         self._admission = Admission(self._manager, self._agent)
-        self._departures: list[Departure] = []
-        self._migrating: set[Claim] = set()  # from their preparation on
-        self._spent: list[str] = []  # instances whose claims gangwayd has yet to end
+        self._departures: SharedList[Departure] = SharedList()
+        self._migrating: SharedList[Claim] = SharedList()  # from their preparation on
+        self._spent: SharedList[str] = SharedList()  # instances whose claims gangwayd is to end
         self._lost_tasks: dict[str, str] = {}  # by instance: its order may have gone with a restart
 
     def _departures_of(self, uuid: str) -> list[Departure]:
@@ -81,7 +84,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             for uuid in set(agent.claimed()) - {each.claim.instance for each in noted}
             for migration in history.cut_short(uuid, host)
         ]
-        self._departures = noted + unprepared
+        self._departures = SharedList(noted + unprepared)
         # The manager would write these migrations off, and might boot a guest that runs elsewhere.
         init_instance = manager._init_instance
 
@@ -95,6 +98,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
         manager._init_instance = init_unless_moving
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
+        self._block_migrations = BlockMigrations(manager, agent, folder, self._departures_of)
+        self._block_migrations.install()
         gate = Gate(
             manager, agent, self._is_moving, self._end_moves, self._refuse_to_leave, waiting
         )
@@ -102,12 +107,13 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         gate.install()
         self._busy = gate.busy
         self._admission.guard_arrivals()
-        peers.answer_questions(manager)
+        peers.answer_questions(manager, self._block_migrations.folders.disks_of)
         for each in self._departures:
-            utils.spawn(self._once_started, self._resume, each, each in noted, init_instance)
+            threads.spawn(self._once_started, self._resume, each, each in noted, init_instance)
         for note, order in orders.items():
-            utils.spawn(self._once_started, gate.take_up, note, order)
-        utils.spawn(Finisher(manager, agent).poll, self._host.get_hostname(), gate.report_busy)
+            threads.spawn(self._once_started, gate.take_up, note, order)
+        finisher = Finisher(manager, agent, self._block_migrations.folders)
+        threads.spawn(finisher.poll, self._host.get_hostname(), gate.report_busy)
 
     def _once_started(self, work: Callable[..., None], *arguments: object) -> None:
         while not self._has_started():
@@ -152,7 +158,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         if not self._agent.has_claimed(instance.uuid):
             return novas_own(context, dest, instance, block_migration, migration, data)
         claim = Claim(self._agent, instance.uuid, migration.uuid)
-        self._migrating.add(claim)
+        self._migrating.append(claim)
         # Nova starts a migration while a volume or a port is being attached or detached.
         is_busy = instance.uuid in self._busy
         try:
@@ -205,7 +211,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             _log.exception("Could not hand the migration of %s to Gangway", instance.uuid)
             return self._end(context, departure, "stayed")
         if not is_claimed:
-            self._departures.remove(departure)
+            self._departures.discard(departure)
             self._migrating.discard(departure.claim)
             return super().live_migration(
                 context, instance, dest, post_method, recover_method, block_migration, migrate_data
@@ -218,8 +224,6 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             serial.release_port(host=address, port=port)
 
     def _destination_xml(self, instance: objects.Instance, guest: Any, data: Any) -> str:
-        if data.block_migration:
-            raise exception.MigrationError(reason="Gangway does not move local disks")
         if not data.serial_listen_addr:
             self._verify_serial_console_is_disabled()
         vif_config = functools.partial(
@@ -240,7 +244,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     def _end(self, context: contexts.RequestContext, departure: Departure, outcome: str) -> None:
         departure.conclude(context, outcome)
-        self._departures.remove(departure)
+        self._departures.discard(departure)
         self._spend(departure.claim)
 
     def _spend(self, claim: Claim) -> None:
@@ -248,11 +252,11 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
         def end() -> None:
             claim.end()
-            self._spent.remove(claim.instance)
+            self._spent.discard(claim.instance)
             self._notes.drop(claim.migration)
 
         self._spent.append(claim.instance)
-        utils.spawn(end)
+        threads.spawn(end)
 
     def live_migration_abort(self, instance: objects.Instance) -> None:
         if not (departures := self._departures_of(instance.uuid)):
@@ -266,9 +270,12 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         super().live_migration_force_complete(instance)
 
     def emit_event(self, event: events.Event) -> None:
-        """libvirt also reports a completed migration at a pause that Gangway then undoes."""
-        completed = getattr(event, "transition", None) == events.EVENT_LIFECYCLE_MIGRATION_COMPLETED
-        if not (completed and self._departures_of(event.uuid)):
+        """A move's pauses are not the guest's state, and Gangway may undo each of them.
+
+        Nova would record one for an instance that has been reset, or take it for the move's end.
+        """
+        is_pause = getattr(event, "transition", None) in _PAUSES
+        if not (is_pause and self._departures_of(event.uuid)):
             super().emit_event(event)
 
     def manages_network_binding_host_id(self) -> bool:
@@ -319,13 +326,14 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             raise exception.MigrationError(reason="its source has given the migration up")
         # A rollback leaves ports plugged, and Open vSwitch may ignore the next tap of such a name.
         self._unplug_vifs(instance, network_info, ignore_errors=True)
-        prepared = super().pre_live_migration(
-            context, instance, block_device_info, network_info, disk_info, migrate_data
-        )
+        with self._block_migrations.preparing(context, instance, migrations[-1].uuid, migrate_data):
+            prepared = super().pre_live_migration(
+                context, instance, block_device_info, network_info, disk_info, migrate_data
+            )
         paths = [get_instance_path(instance), _GUEST_AGENTS_SOCKET.format(instance.name)]
         for volume in prepared.bdms:
-            disk = self._get_volume_config(instance, volume.connection_info, volume.as_disk_info())
-            paths.append(disk.source_path)
+            kind = self._get_volume_driver(volume.connection_info)
+            paths.append(kind.get_config(volume.connection_info, volume.as_disk_info()).source_path)
         vifs = [vif.get_dest_vif() for vif in prepared.vifs] if "vifs" in prepared else network_info
         paths += [vif["details"].get("vhostuser_socket") for vif in vifs]
         try:
@@ -364,6 +372,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """An evacuation asks this first, before it takes the instance's ports and volumes."""
         if instance.task_state == task_states.REBUILDING:
             self._admission.refuse_second_copy(instance)
+            # The evacuation then starts it on those disks, as on shared storage.
+            if self._block_migrations.folders.disks_of(instance) == "owned":
+                return False
         return super().instance_exists(instance)
 
     def _hard_reboot(

@@ -1,4 +1,7 @@
-"""What each entry of Nova's compute manager does, if it takes an instance. gate.py acts on that."""
+"""What each entry of Nova's compute manager does, if it takes an instance. gate.py acts on that.
+
+The lists cover all releases, so a manager may lack some of their entries.
+"""
 
 # Orders to the guest's host, which nobody waits for.
 ORDERS = """
@@ -8,6 +11,7 @@ ORDERS = """
     trigger_crash_dump backup_instance snapshot_instance volume_snapshot_create
     volume_snapshot_delete unquiesce_instance attach_volume detach_volume swap_volume
     detach_interface add_fixed_ip_to_instance remove_fixed_ip_from_instance inject_network_info
+    allow_share deny_share
 """.split()
 
 # The same, but their callers wait for a result.

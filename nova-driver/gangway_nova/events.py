@@ -4,17 +4,36 @@ Nova's API accepts them during a migration, and sends them to its source. As ord
 gate, and so follow the guest.
 """
 
+import contextlib
 import functools
 from collections.abc import Callable
 
 from nova import context as contexts
-from nova import objects, utils
+from nova import exception, objects
 from nova.compute.manager import ComputeManager
 from nova.network.model import NetworkInfo
+from oslo_concurrency import lockutils
+
+from . import threads
 
 ORDER = "gangway_apply_event"
-_PORT_DELETED = "network-vif-deleted"
-_CHANGES = (_PORT_DELETED, "volume-extended", "power-update")
+PORT_DELETED = "network-vif-deleted"
+_CHANGES = (PORT_DELETED, "volume-extended", "power-update")
+
+
+def _forget_port(context: contexts.RequestContext, uuid: str, port: str) -> None:
+    """Nova takes a deleted port from its cache without the cache's lock.
+
+    So a renewal that is under way, as after each rollback, writes it back. Nova's scheduler would
+    then fail each migration of that instance.
+    """
+    with lockutils.lock(f"refresh_cache-{uuid}"):
+        with contextlib.suppress(exception.InstanceInfoCacheNotFound, exception.InstanceNotFound):
+            cache = objects.InstanceInfoCache.get_by_instance_uuid(context, uuid)
+            kept = NetworkInfo(vif for vif in cache.network_info or () if vif["id"] != port)
+            if len(kept) < len(cache.network_info or ()):
+                cache.network_info = kept
+                cache.save()
 
 
 def install(manager: ComputeManager, is_moving: Callable[[str], bool]) -> None:
@@ -33,7 +52,7 @@ def install(manager: ComputeManager, is_moving: Callable[[str], bool]) -> None:
             entry, ports = getattr(manager, ORDER), instance.get_network_info().json()
             order = functools.partial(entry, context, instance=instance, event=event, ports=ports)
             if is_moving(instance.uuid):  # the move may need one of the next events
-                utils.spawn(order)
+                threads.spawn(order)
             else:
                 order()
 
@@ -46,10 +65,12 @@ def install(manager: ComputeManager, is_moving: Callable[[str], bool]) -> None:
         """Nova detaches only a port that is in its cache, and a move renews that cache."""
         cached = {vif["id"] for vif in instance.get_network_info()}
         novas_own(context, [instance], [event])
-        if event.name == _PORT_DELETED and event.tag not in cached:
+        if event.name == PORT_DELETED and event.tag not in cached:
             for vif in NetworkInfo.hydrate(ports):
                 if vif["id"] == event.tag:
                     manager.driver.detach_interface(context, instance, vif)
+        if event.name == PORT_DELETED:
+            _forget_port(context, instance.uuid, event.tag)
 
     manager.external_instance_event = receive
     setattr(manager, ORDER, apply)

@@ -10,27 +10,39 @@ from nova.compute import task_states, vm_states
 from nova.compute.manager import ComputeManager
 from nova.conf import CONF
 
-from . import history
+from . import history, scheduler, threads
 from .agent import VERSION, Agent, persist
 from .departure import logging_failure
+from .folders import FoldersInMoves
 from .orphans import Orphans
 from .ports import free_ports
 from .records import settle
 
 _POLL_SECONDS = 1
 _POLLS_PER_SEARCH = 30  # each search is a query of Nova's database
+_POLLS_PER_SWEEP = 5
+_UNLIMITED_WITHOUT_EVENTLET = 5  # what Nova then makes of a limit of 0
+
+
+def _most_migrations() -> int:
+    """How many nova-compute runs at once, or 0 for any number."""
+    may_have_real_threads = hasattr(utils, "concurrency_mode_threading")  # from 2025.2 on
+    if may_have_real_threads and utils.concurrency_mode_threading():
+        return CONF.max_concurrent_live_migrations or _UNLIMITED_WITHOUT_EVENTLET
+    return CONF.max_concurrent_live_migrations
 
 
 class Finisher:
-    def __init__(self, manager: ComputeManager, agent: Agent) -> None:
+    def __init__(self, manager: ComputeManager, agent: Agent, folders: FoldersInMoves) -> None:
         self._manager = manager
         self._driver = manager.driver
         self._agent = agent
+        self._folders = folders
         self._finishing: set[str] = set()
         self._adopted: set[str] = set()  # only saves repeating their repair
 
     def poll(self, node: str, report_busy: Callable[[], bool]) -> None:
-        limit = CONF.max_concurrent_live_migrations
+        limit = _most_migrations()
         about = {"host": CONF.host, "node": node, "max_concurrent_live_migrations": limit}
         for count in itertools.count():
             reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
@@ -39,8 +51,12 @@ class Finisher:
                 self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
             for uuid in reply.get("deleted", ()):
                 self._begin(self._end_deleted, uuid)
+            if reply.get("has_questions"):
+                self._begin(self._answer_questions, "the scheduler")
             if count % _POLLS_PER_SEARCH == 0:
                 self._begin(lambda _: self._adopt_orphans(), "orphans")
+            if count % _POLLS_PER_SWEEP == 0 and self._folders.instances():
+                self._begin(lambda _: self._folders.remove_unused(), "folders")
             time.sleep(_POLL_SECONDS)
 
     def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
@@ -53,7 +69,10 @@ class Finisher:
 
         if uuid not in self._finishing:
             self._finishing.add(uuid)
-            utils.spawn(run)
+            threads.spawn(run)
+
+    def _answer_questions(self, _: str) -> None:
+        scheduler.answer_questions(self._manager, self._agent)
 
     def _adopt_orphans(self) -> None:
         orphans = Orphans(self._manager, self._agent)

@@ -5,9 +5,11 @@ An order waits here before it takes Nova's lock of its instance, which the end o
 
 import functools
 import logging
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from types import MethodType
 from typing import Any
 
 from nova import context as contexts
@@ -19,6 +21,7 @@ from .agent import Agent, AgentError, persist
 from .departure import logging_failure
 from .orders import Order, WaitingOrders
 from .records import Records, settle
+from .threads import SharedList
 
 _SCHEDULERS_SECONDS = 60  # from a claim until its migration comes here; Nova's default timeout
 _LOOK_SECONDS = 0.2
@@ -43,12 +46,15 @@ class Gate:
     end_moves: Callable[[str, bool], bool]  # may abort them; returns whether there were any
     refuse_second_copy: Callable[[objects.Instance], None]
     waiting: WaitingOrders
-    busy: list[str] = field(default_factory=list)  # the instance of each order that waits or runs
+    # The instance of each order that waits or runs.
+    busy: SharedList[str] = field(default_factory=SharedList)
+    _reporting: threading.Lock = field(default_factory=threading.Lock)
 
     def install(self) -> None:
         events.install(self.manager, self.is_moving)
         for name in [*entries.ORDERS, *entries.CALLS, events.ORDER]:
-            self._guard(name, self._follow_guest)
+            if hasattr(self.manager, name):
+                self._guard(name, self._follow_guest)
         for name in entries.UNDOINGS:
             self._guard(name, self._undo)
         self._guard("live_migration", self._begin_migration)
@@ -73,7 +79,8 @@ class Gate:
     def report_busy(self) -> bool:
         """Keeps Gangway from asking Nova to move those instances. Says whether gangwayd has heard."""
         try:
-            self.agent.call("busy", instances=self.busy)
+            with self._reporting:  # or an older list could overtake a newer one
+                self.agent.call("busy", instances=list(self.busy))
         except AgentError:
             return False
         return True
@@ -102,19 +109,20 @@ class Gate:
         entry = getattr(self.manager, name)
 
         @functools.wraps(entry)
-        def guarded(context: contexts.RequestContext, *own: Any, **sent: Any) -> Any:
+        def guarded(_: object, context: contexts.RequestContext, *own: Any, **sent: Any) -> Any:
             if own:  # only the manager itself gives arguments by position
                 return entry(context, *own, **sent)
             return guard(_Order(name, context, sent, entry), sent["instance"])
 
-        setattr(self.manager, name, guarded)
+        # A nova-compute that is told to stop waits only for entries that are methods.
+        setattr(self.manager, name, MethodType(guarded, self.manager))
 
     def _follow_guest(self, order: _Order, instance: objects.Instance) -> Any:
         self.busy.append(instance.uuid)
         try:
             return self._deliver(order, instance)
         finally:
-            self.busy.remove(instance.uuid)
+            self.busy.discard(instance.uuid)
 
     def _deliver(self, order: _Order, instance: objects.Instance) -> Any:
         if instance.host != self.manager.host or order.arguments.get("recreate"):

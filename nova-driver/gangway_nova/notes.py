@@ -1,5 +1,6 @@
-"""What a source needs after a restart. It outlasts a loss of power."""
+"""What a host needs after a restart. It outlasts a loss of power."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -8,24 +9,28 @@ class Notes:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         folder.mkdir(mode=0o700, exist_ok=True)  # a volume's details may include its password
-        _sync(folder.parent)
+        sync(folder.parent)
 
     def all(self) -> list[str]:
-        return [file.read_text() for file in self._folder.glob("*.json")]
+        texts = []
+        for file in self._folder.glob("*.json"):
+            with contextlib.suppress(FileNotFoundError):  # another thread has dropped it
+                texts.append(file.read_text())
+        return texts
 
     def save(self, name: str, text: str) -> None:
         partial = self._folder / f"{name}.partial"
         partial.write_text(text)
-        _sync(partial)
+        sync(partial)
         partial.replace(partial.with_suffix(".json"))
-        _sync(self._folder)
+        sync(self._folder)
 
     def drop(self, name: str) -> None:
         (self._folder / f"{name}.json").unlink(missing_ok=True)
-        _sync(self._folder)
+        sync(self._folder)
 
 
-def _sync(path: Path) -> None:
+def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

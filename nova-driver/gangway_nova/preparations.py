@@ -9,10 +9,10 @@ from collections.abc import Callable
 from typing import Any
 
 from nova import context as contexts
-from nova import exception, objects, utils
+from nova import exception, objects
 from nova.compute.manager import ComputeManager
 
-from . import history, peers
+from . import history, peers, threads
 from .agent import REQUEST_ID_PREFIX
 from .departure import logging_failure
 
@@ -55,7 +55,7 @@ class Preparations:
             except Exception as error:
                 replies.put(error)
 
-        utils.spawn(ask)
+        threads.spawn(ask)
         reply = replies.get()
         self._awaited.pop(instance.uuid, None)
         if isinstance(reply, Exception):

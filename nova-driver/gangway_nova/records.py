@@ -12,7 +12,7 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects, utils
-from nova.compute import task_states, vm_states
+from nova.compute import power_state, task_states, vm_states
 from nova.compute.manager import ComputeManager
 from nova.network import neutron
 from nova.scheduler.utils import resources_from_flavor
@@ -21,11 +21,13 @@ from nova.volume import cinder
 from oslo_utils import timeutils
 
 from . import history
+from .events import PORT_DELETED
 from .ports import free_ports
 
 # These tasks change the same records.
 _RIVAL_TASKS = ("rebuild", "shelving")
 _NOT_BEGUN = ("accepted", "pre-migrating", "migrating")  # its source can still refuse it
+_STATE_BY_POWER = {power_state.RUNNING: vm_states.ACTIVE, power_state.PAUSED: vm_states.PAUSED}
 _CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
 
 
@@ -70,6 +72,7 @@ class Records:
             self._attach_volumes(instance, home)
             self._allocate(instance, home, node)
             self._place(instance, home, node)
+            self._undo_error(instance)
         self._close(status)
 
     def erase(self, status: str) -> None:
@@ -103,6 +106,9 @@ class Records:
     def _ends(self) -> set[str]:
         """A migration that names no destination yet is ended by that destination."""
         return {self._migration.source_compute, self._migration.dest_compute or self._manager.host}
+
+    def _node(self, host: str, node: str) -> objects.ComputeNode:
+        return objects.ComputeNode.get_by_host_and_nodename(self._context, host, node)
 
     def _check_is_latest(self, instance: objects.Instance) -> None:
         now = history.find_instance(self._context, self._uuid)
@@ -168,16 +174,12 @@ class Records:
     def _allocate(self, instance: objects.Instance, home: str, node: str) -> None:
         """The migration holds the source's share, and the instance the destination's."""
         context, placement, migration = self._context, self._placement, self._migration
-
-        def provider(host: str, node: str) -> str:
-            return objects.ComputeNode.get_by_host_and_nodename(context, host, node).uuid
-
         held = placement.get_allocs_for_consumer(context, migration.uuid)
         own = placement.get_allocs_for_consumer(context, self._uuid)
         wanted = held["allocations"]
         # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
         if not wanted:
-            root, wanted = provider(home, node), own["allocations"]
+            root, wanted = self._node(home, node).uuid, own["allocations"]
             if not self._later():  # a migration that was refused has left a share on its host
                 wanted = {
                     uuid: share
@@ -192,9 +194,9 @@ class Records:
             if wanted == own["allocations"]:
                 return
         elif home != migration.source_compute:
-            root = provider(home, node)
+            root = self._node(home, node).uuid
             tree = {each["uuid"] for each in placement.get_providers_in_tree(context, root)}
-            source = provider(migration.source_compute, migration.source_node)
+            source = self._node(migration.source_compute, migration.source_node).uuid
             allowed = tree | wanted.keys() - {source}  # shared storage is in no tree
             kept = {uuid: share for uuid, share in own["allocations"].items() if uuid in allowed}
             wanted = kept | {root: wanted[source]}
@@ -223,6 +225,8 @@ class Records:
             if claim and claim.migration_id == self._migration.id:
                 instance.apply_migration_context()
             instance.host, instance.node = home, node
+            if "compute_id" in instance.fields:  # from 2023.2 on
+                instance.compute_id = self._node(home, node).id
         instance.drop_migration_context()
         if task == task_states.MIGRATING:
             instance.task_state = None
@@ -232,6 +236,29 @@ class Records:
             self._manager.compute_rpcapi.terminate_instance(
                 self._context, instance, instance.get_bdms()
             )
+
+    def _undo_error(self, instance: objects.Instance) -> None:
+        """Nova's conductor sets that state if the migration fails there, but touches no guest."""
+        migration, state = self._migration, _STATE_BY_POWER.get(instance.power_state)
+        if instance.vm_state != vm_states.ERROR or migration.dest_compute or not state:
+            return
+        fault = objects.InstanceFault.get_latest_for_instance(self._context, self._uuid)
+        ended = migration.updated_at or migration.created_at
+        if instance.task_state or not (fault and migration.created_at <= fault.created_at <= ended):
+            return
+        self._report_deleted_ports(instance)
+        self._check_is_latest(instance)
+        instance.vm_state = state
+        instance.save(expected_vm_state=[vm_states.ERROR], expected_task_state=[None])
+
+    def _report_deleted_ports(self, instance: objects.Instance) -> None:
+        """Neutron's own report may have been lost, and the next attempt would fail like this one."""
+        ports = neutron.get_client(self._context, admin=True).list_ports(device_id=self._uuid)
+        cached = {vif["id"] for vif in instance.get_network_info()}
+        for port in cached - {each["id"] for each in ports["ports"]}:
+            event = objects.InstanceExternalEvent(instance_uuid=self._uuid, name=PORT_DELETED)
+            event.tag, event.status = port, "completed"
+            self._manager.compute_rpcapi.external_instance_event(self._context, [instance], [event])
 
     def _close(self, status: str) -> None:
         self._placement.delete_allocation_for_instance(

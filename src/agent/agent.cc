@@ -4,6 +4,7 @@
 
 #include "agent/compression_trials.h"
 #include "agent/cpu_limit.h"
+#include "agent/disks/leftovers.h"
 #include "agent/examination.h"
 #include "agent/images/host_name.h"
 #include "agent/images/off_rack_holder.h"
@@ -115,8 +116,13 @@ void Agent::route(net::Router& router) {
   transfer::PageSender::route(router);
   move::DestinationMove::route(router);
   move::Precopy::route(router);
-  if (domains_)
-    definitions_.emplace(move_host_, reconciler_, domains_->moves()).route(router, moves_.is_ready);
+  if (domains_) {
+    disks_->route(router, moves_.is_ready);
+    domains_->on_new_hints([this] { disks_->parts().note_new_hints(); });
+    domains_->on_work([this](const std::string& guest) { disks_->parts().note_work(guest); });
+    definitions_.emplace(move_host_, reconciler_, domains_->moves(), *disks_)
+        .route(router, moves_.is_ready);
+  }
   router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) {
     member_.require_leader(call);
     if (order.stage()) return stagings_.send(order, call.connection);
@@ -172,7 +178,13 @@ void Agent::route(net::Router& router) {
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
         member_.require_leader(call);
         surveys_.require_signed(request.survey());
-        auto reply = co_await survey(guests_.running(), request.survey(), move_host_.full_reads);
+        proto::Survey asked = request.survey();
+        if (asked.has_staged_gang()) {  // for the secrets of the tenants that this host has staged
+          ledger::Permissions::Access access;
+          co_await try_await(member_.permissions().get_new(asked.staged_gang().id()), access);
+          if (access) *asked.mutable_staged_gang() = access->gang();
+        }
+        auto reply = co_await survey(guests_.running(), asked, move_host_.full_reads);
         co_await try_await(add_staged_samples(dedup_, request.survey(), reply));
         for (proto::GuestSurvey& guest : *reply.mutable_guests())
           guest.set_has_hook(!settings_.hooks.before_move.empty());
@@ -195,6 +207,11 @@ proto::LastWork Agent::last_work(const proto::AskLastWorkOnHost& request) const 
     };
     if (!request.has_only() || std::ranges::any_of(request.only().guests(), is_its))
       latest = std::max(latest, local_guest->swept_at());
+  }
+  if (disks_) {
+    for (const auto& [guest, at] : disks_->parts().worked_at()) {
+      if (!request.has_only() || has(request.only().guests(), guest)) latest = std::max(latest, at);
+    }
   }
   proto::LastWork work;
   if (latest != Time() && now() < latest + 1h) work.set_ms_ago((now() - latest) / 1ms);
@@ -225,6 +242,12 @@ Task<> Agent::run() {
   spawn("joining the rack", member_.run());
   spawn("reporting guests that do not run",
         report_standstills(member_, guests_, reconciler_, domains_.get()));
+  if (disks_) {
+    remove_leftovers(disks_->parts(), settings_.guests.keep_old_disks);
+    spawn("removing torn disks", keep_removing_torn_disks(disks_->parts(), [this](uint64_t move) {
+            return disks_->is_arriving(move) || domains_->moves().has_file_of(move);
+          }));
+  }
   spawn("watching this host's health", health_.run());
   if (settings_.cpu_limiter != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("trying how guests compress",

@@ -32,9 +32,10 @@ struct Settings {
   std::optional<nova::HostSettings> nova;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
   decltype(&make_gauges) gauges = make_gauges;  // which take the whole process for this one host
-  // For dedup::CacheBudget. Without the callback, the cache borrows no memory.
+  // For dedup::CacheBudget.
   uint64_t cache_bytes = 256 * kMiB;
-  std::function<void(uint64_t)> on_cache_borrowed = nullptr;
+  std::shared_ptr<dedup::CacheHolder> cache_holder = nullptr;
+  bool cache_borrows = cache_holder != nullptr;  // the memory that no guest has
   dedup::StagingLimits staging_limits;
   bool scrubs = true;  // false in tests whose damage must stay until a move meets it
 };
@@ -64,18 +65,22 @@ class Agent {
   rack::Member member_;
   rack::HealthMonitor health_{member_, settings_.gauges(member_, vault_)};
   LocalGuests guests_;
-  dedup::CacheBudget cache_budget_{settings_.cache_bytes, [this] { return guests_.room(); },
-                                   settings_.on_cache_borrowed};
+  dedup::CacheBudget cache_budget_{settings_.cache_bytes,
+                                   [this] { return settings_.cache_borrows ? guests_.room() : 0; },
+                                   settings_.cache_holder.get()};
   dedup::Service dedup_;
-  move::Host move_host_{fenced_ledger_, member_};
+  move::Host move_host_{fenced_ledger_, member_, cache_budget_};
   VaultReconciler vault_reconciler_;
   const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
                               domains_ ? &domains_->moves() : nullptr};
-  Moves moves_{move_host_, vault_,      dedup_,
-               guests_,    reconciler_, domains_ ? &domains_->moves() : nullptr};
+  const std::unique_ptr<LocalDisks> disks_ =  // likewise
+      domains_ ? std::make_unique<LocalDisks>(move_host_, *settings_.libvirt, dedup_) : nullptr;
+  Moves moves_{move_host_,  vault_,      dedup_,
+               guests_,     reconciler_, domains_ ? &domains_->moves() : nullptr,
+               disks_.get()};
   std::optional<DefinitionMoves> definitions_;  // on a host with libvirt
-  Stagings stagings_{move_host_, vault_, dedup_, guests_};
+  Stagings stagings_{move_host_, vault_, dedup_, guests_, disks_ ? &disks_->parts() : nullptr};
 };
 
 }  // namespace gangway::agent

@@ -1,5 +1,7 @@
 #include "agent/definition_moves.h"
 
+#include <spdlog/spdlog.h>
+
 #include "net/parse.h"
 #include "page/compression.h"
 #include "rack/pacer.h"
@@ -53,13 +55,24 @@ Task<> DefinitionMoves::leave(proto::MoveOrder order) {
   if (!record || record->move().id() != order.id())
     throw Error(Error::kUnknown, "the ledger would not open its move");
 
+  std::string why_cancelled;
+  const auto slot = reconciler_.slot_of(order.guest());
+  slot->move = {order.id(), [&](std::string reason) { why_cancelled = std::move(reason); }};
   const auto steps = [&]() -> Task<> {
     const std::string veto = co_await domains_.fence_source(order, leaving, instance);
     if (!veto.empty()) throw Error(Error::kInvalid, "{}", veto);
-    co_await send_files(order, leaving);
+    FileSender local_files(disks_.parts(), order, leaving.found.definition, [&] {
+      if (!why_cancelled.empty()) throw Error(Error::kConflict, "{}", why_cancelled);
+    });
+    co_await local_files.send();
+    co_await domains_.check_same_local_files(leaving);
+    co_await local_files.hide_disks();
+    co_await send_files(order, leaving, local_files.check_of_read_files());
   };
   const auto error = co_await try_await(steps());
+  slot->move.reset();
   if (!error) co_return;
+  spdlog::warn("aborted: {}: guest={} drain={}", error->what(), order.guest(), order.gang());
   co_await try_await(
       host_.ledger.ask(ledger::abort_request(order.guest(), MoveId{order.id()}, error->what())));
   throw Error(*error);
@@ -67,7 +80,8 @@ Task<> DefinitionMoves::leave(proto::MoveOrder order) {
 
 // The move file keeps libvirt from starting the domain, so its files can no longer change.
 Task<> DefinitionMoves::send_files(const proto::MoveOrder& order,
-                                   const DomainMoves::Leaving& leaving) {
+                                   const DomainMoves::Leaving& leaving,
+                                   std::function<void()> check_files) {
   const std::string files = (co_await domains_.read_files(order.uuid())).SerializeAsString();
   if (files.size() > kMaxFilesBytes)
     throw Error(Error::kInvalid, "its firmware variables and its TPM have over 16 MiB");
@@ -82,7 +96,7 @@ Task<> DefinitionMoves::send_files(const proto::MoveOrder& order,
       host_.member, order.destination_rack(), order.destination(), order.destination_address(),
       [deadline] { return now() < deadline; });
   rack::Pacer::attach(host_.member, *connection);
-  offered_[connection.get()] = {.found = leaving.found};
+  offered_[connection.get()] = {.found = leaving.found, .check_files = std::move(check_files)};
   const auto error = co_await try_await(connection->call_with<proto::Done>(request, packed));
   offered_.erase(connection.get());
   connection->close("the move has ended");
@@ -95,7 +109,10 @@ Task<proto::Done> DefinitionMoves::check_offered(const net::Connection& connecti
   if (offered == offered_.end() || std::exchange(offered->second.is_checked, true))
     throw Error(Error::kDenied, "no definition is moving there");
   const DomainMoves::Leaving leaving{.found = offered->second.found};  // the move may end meanwhile
+  const std::function<void()> check_files = offered->second.check_files;
   auto lock = co_await domains_.lock_unchanged(leaving);
+  if (!leaving.found.definition.libvirt().local_files().empty())
+    co_await disks_.parts().on_disk(check_files);
   if (!offered_.contains(&connection)) throw Error(Error::kConflict, "its move has ended");
   domains_.keep_until_settled(leaving.found.definition.libvirt().uuid(), std::move(lock));
   co_return proto::Done();
@@ -113,14 +130,20 @@ Task<> DefinitionMoves::arrive(proto::TakeDefinition request, Call& call) {
   if (!net::parse_from_peer(as_text(unpacked.span()), files))
     throw Error(Error::kCorrupt, "its files are garbled");
   const Inventory::Claim claim = co_await domains_.prepare_to_arrive(record);
-  co_await domains_.fence_and_define(co_await domains_.file_from(record), std::move(files));
+  const std::shared_ptr<ArrivingFiles> local_files = disks_.files_of(record);
+  const proto::MoveFile file = co_await domains_.file_from(record);
+  co_await domains_.fence(file);
+  if (local_files) co_await local_files->hide_disks();
+  co_await domains_.define_shut_off(file, std::move(files));
   co_await call.connection->call<proto::Done>(proto::CheckDefinition());
   co_await domains_.check_still_defined(record);
+  if (local_files) co_await local_files->require_places();
 
   proto::ChangeGuest handover;
   handover.set_guest(request.guest());
   handover.mutable_hand_over()->set_id(request.move());
   handover.mutable_hand_over()->set_boot_id(host_.ledger.self().boot_id);
+  if (local_files) add(local_files->written(), *handover.mutable_hand_over()->mutable_received());
   co_await host_.ledger.retry_until_answered(std::move(handover));
 }
 

@@ -12,11 +12,11 @@
 
 #include "agent/agent.h"
 #include "agent/domains/move_hooks.h"
+#include "agent/full_packets.h"
 #include "agent/unmanaged_libvirt.h"
 #include "guest/memory.h"
 #include "guest/tracking/sweep.h"
 #include "net/doctor_findings.h"
-#include "rack/pacer.h"
 
 namespace gangway::agent {
 namespace {
@@ -26,9 +26,6 @@ using net::problem;
 using net::warning;
 
 constexpr Duration kGrantWait = 20s;
-// Several times a handshake, since the other side's half of it is charged only afterwards.
-constexpr size_t kHandshakeGrant = 16 * kKiB;
-constexpr size_t kHandshakeBytes = 4 * kKiB;
 constexpr double kImageShare = 0.3;  // of a guest's memory, as the coordinator expects
 
 // The first column is a part of a doubt (guest/process/evidence.h).
@@ -136,7 +133,7 @@ class Examination {
     add(warning("disk",
                 fmt::format("data_dir has {} free, and to fill this host may take {}",
                             format_bytes(parts_.vault.free_bytes()), format_bytes(needed)),
-                "Free some space or run `gangway image prune`, or guests will go to other hosts."));
+                "Free some space, or guests will go to other hosts."));
   }
 
   Task<> check_libvirt() {
@@ -171,7 +168,7 @@ class Examination {
     TaskGroup dialling;
     for (const auto& host : member_.view().hosts()) {
       if (host.name() != member_.name())
-        dialling.start(dial(host.name(), member_.rack(), host.address()));
+        dialling.start(dial({host.name(), member_.rack(), host.address()}));
     }
     co_await dialling.join();
   }
@@ -184,46 +181,31 @@ class Examination {
     for (int i = own - hosts.begin(); own != hosts.end() && i < question.peers_size();
          i += hosts.size()) {
       const proto::ExamineRack::Peer& peer = question.peers(i);
-      dialling.start(dial(peer.name(), peer.rack(), peer.address()));
+      dialling.start(dial({peer.name(), peer.rack(), peer.address()}));
     }
     for (const std::string& address : settings_.control_hosts)
-      dialling.start(dial("", "", address));
+      dialling.start(dial({.address = address}));
     co_await dialling.join();
   }
 
-  // A control host has neither a name nor a rack.
-  Task<> dial(std::string name, std::string rack, std::string address) {
-    const auto connect = [&]() -> Task<> {
-      const Semaphore::Permit permit = co_await dialling_.acquire();
-      if (rack != member_.rack()) co_await pay_for_handshake(rack);
-      (co_await member_.network().dial(name, address))->close("it was only a test");
-    };
-    if (const auto error = co_await try_await(connect())) {
-      add((name.empty() ? warning : problem)(
+  Task<> dial(DialledPeer peer) {
+    const Semaphore::Permit permit = co_await dialling_.acquire();
+    const auto kind = peer.name.empty() ? warning : problem;
+    std::optional<size_t> lost;
+    const auto error = co_await try_await(find_lost_packet_size(member_, peer, deadline_), lost);
+    if (error) {
+      add(kind(
           "network", error->what(),
           "Let every host reach that port, and give all hosts the same ca.pem and revoked.pem."));
+    } else if (lost) {
+      add(kind(
+          "network",
+          fmt::format("packets of {} bytes do not reach {} at {}, though small ones do: an MTU "
+                      "on the way is too low",
+                      *lost, peer.name.empty() ? "the control host" : peer.name, peer.address),
+          "Give every switch and router between them the hosts' MTU, or lower that. "
+          "`tracepath` shows where large packets stop."));
     }
-  }
-
-  Task<> pay_for_handshake(const std::string& rack) {
-    const auto pacer = std::make_shared<rack::Pacer>(member_, rack);
-    const auto granted = std::make_shared<size_t>(0);
-    const auto changed = std::make_shared<CondVar>();
-    const auto gather = [=]() -> Task<> {
-      while (*granted < kHandshakeGrant) {
-        const size_t bytes = co_await pacer->acquire(kHandshakeGrant - *granted);
-        *granted += bytes;
-        pacer->delivered(bytes, 0, *granted < kHandshakeGrant ? 0 : kHandshakeBytes);
-      }
-      changed->notify();
-    };
-    spawn("asking for a grant", [gather]() -> Task<> { co_await try_await(gather()); });
-    const bool paid =
-        co_await changed->until([&] { return *granted >= kHandshakeGrant; }, deadline_);
-    pacer->close();
-    if (paid) co_return;
-    throw Error(Error::kUnknown, "the leader of rack {} gets no grant for traffic to {}",
-                member_.rack(), rack.empty() ? "the control hosts" : "rack " + rack);
   }
 
   const ExaminedParts parts_;

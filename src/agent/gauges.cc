@@ -10,7 +10,7 @@
 #include "agent/free_cores.h"
 #include "base/cpu_limiter.h"
 #include "base/pool.h"
-#include "net/tls_stream.h"
+#include "net/tls_socket.h"
 
 namespace gangway::agent {
 namespace {

@@ -12,6 +12,12 @@ namespace gangway::agent {
 // What a domain may have beyond its size: a display's memory, and firmware.
 constexpr uint64_t kDeviceMemory = 512 * kMiB;
 
+// Whether a guest with so many pages needs no more than `bytes` of memory.
+inline bool fits_in(uint64_t bytes, const proto::GuestDefinition& guest, size_t pages) {
+  const uint64_t all = pages * kPageSize;
+  return all - std::min(all, guest.libvirt().unplugged_bytes()) <= bytes + kDeviceMemory;
+}
+
 // Starts, adopts and destroys the instances on this host. Each has a directory named after its id,
 // from which a later daemon can adopt it. Loop only.
 class LocalGuests {

@@ -1,5 +1,9 @@
 #include "agent/moves.h"
 
+#include <spdlog/spdlog.h>
+
+#include "agent/disks/running_disks.h"
+#include "net/silence.h"
 #include "replication/keys_and_peers.h"
 
 namespace gangway::agent {
@@ -7,6 +11,21 @@ namespace gangway::agent {
 using ledger::RunDecision;
 
 constexpr uint64_t kMinFreeDisk = 8 * kMiB;
+constexpr Duration kMaxWaitForSpilled = 10s;
+constexpr Duration kAskAgain = 100ms;
+
+// Repeats a step of a move's start that got no answer. This host may be cut off for a while, which
+// the move's source outwaits.
+static Task<> despite_silence(const net::Network& network, net::ConnectionPtr source,
+                              std::function<Task<>()> step) {
+  const Time deadline = now() + net::kOutwaitedTimeouts * network.failure_timeout();
+  for (;; co_await sleep(kAskAgain)) {
+    const auto error = co_await try_await(step());
+    if (!error) co_return;
+    if (error->kind() != Error::kUnknown || !source->is_open() || now() >= deadline)
+      throw Error(*error);
+  }
+}
 
 Task<> Moves::leave(move::SourceMove& move, std::string guest, Instance instance) {
   const auto steps = [&]() -> Task<RunDecision> {
@@ -16,6 +35,7 @@ Task<> Moves::leave(move::SourceMove& move, std::string guest, Instance instance
     co_await move.learn_outcome();
     if (!move.may_be_handed_over()) co_return co_await move.report_abort();
     co_await move.check_instance();
+    spdlog::debug("checked its copy: guest={}", guest);
     co_return co_await move.report_check();
   };
   const RunDecision decision = co_await await_decision(guest, steps());
@@ -94,6 +114,7 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
 
 Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& redirect) {
   const proto::MoveOrder& order = redirect.order;
+  spdlog::debug("ordered: guest={}", order.guest());
   std::optional<DomainMoves::Leaving> domain;
   std::vector<Instance> instances;
   if (order.uuid().empty()) {
@@ -111,28 +132,58 @@ Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& red
   move::SourceMove sender(host_, instance, order, guests_.directory_of(instance->instance()),
                           redirect.quiet_stops);
   slot.move = {order.id(), std::bind_front(&move::SourceMove::cancel, &sender), &sender};
+  std::optional<FileSender> local_files;
+  std::optional<RunningDisks> disks;
   if (domain) {
+    local_files.emplace(disks_->parts(), order, domain->found.definition, [&] {
+      sender.check_not_failed();
+      if (disks && disks->has_ended()) throw Error(Error::kConflict, "the move has ended");
+      // Its move file would keep it from being started until all its files were copied.
+      if (!instance->vmm().is_alive()) throw Error(Error::kNotFound, "the guest has stopped");
+    });
+    if (const auto& described = domain->found.definition.libvirt(); described.has_local_disks()) {
+      sender.disks =
+          &disks.emplace(disks_->parts(), *local_files, instance->vmm().departure(), order,
+                         described, std::bind_front(&move::SourceMove::abort, &sender));
+    }
+    sender.send_files = [&]() -> Task<> {
+      co_await local_files->send([&]() -> Task<> {
+        if (disks) co_await disks->send();
+      });
+      if (disks) co_await domains_->check_same_local_files(*domain);
+    };
+    sender.count_files = [&](proto::PageCounts& counts) { local_files->add_to(counts); };
+    sender.add_progress_of_files = [&](auto& progress) { local_files->add_to(progress); };
     *sender.domain.mutable_definition() = domain->found.definition;
     sender.domain.set_saved(domain->found.saved.SerializeAsString());
     sender.ask_for_veto = [&] {
       return domains_->fence_source(order, *domain, instance->instance());
     };
-    sender.before_root = [&] { return domains_->check_unchanged(*domain); };
+    sender.before_root = [&]() -> Task<> {
+      co_await domains_->check_unchanged(*domain);
+      if (domain->found.definition.libvirt().local_files().empty()) co_return;
+      co_await blocking().run(local_files->check_of_read_files(), Priority::kUrgent);
+    };
     if (const auto& use = domain->nova) {
       sender.on_resumed = use->note_arrival;
       use->cancel = slot.move->cancel;
       if (!use->reason.empty()) sender.cancel(use->reason);
     }
   }
-  co_await leave(sender, order.guest(), instance);
+  const auto error = co_await try_await(leave(sender, order.guest(), instance));
+  if (disks) co_await disks->end();
+  if (error) throw Error(*error);
 }
 
 Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionPtr source) {
   if (!is_ready || source->has_state())
     throw Error(Error::kConflict, "the guest is not ready for a move");
   source->state<MoveId>() = MoveId(request.id());
-  const std::optional record = co_await confirm_arrival(host_.ledger, request.guest(),
-                                                        MoveId{request.id()}, source->peer().name);
+  std::optional<proto::GuestRecord> record;
+  co_await despite_silence(host_.member.network(), source, [&]() -> Task<> {
+    record = co_await confirm_arrival(host_.ledger, request.guest(), MoveId{request.id()},
+                                      source->peer().name);
+  });
   if (record->definition().has_libvirt() && domains_ == nullptr)
     throw Error(Error::kNoRoom, "the destination has no libvirt");
   if (const std::string fault = vault_.disk().fault(); !fault.empty())
@@ -151,16 +202,22 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   } else {
     co_await destroy_leftovers(*record, request.guest());
   }
-  co_await host_.member.gang_of_drain(record->move().gang());
-  const auto session = co_await dedup_.session(record->move().gang());
-  co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
+  std::shared_ptr<dedup::DedupSession> session;
+  co_await despite_silence(host_.member.network(), source, [&]() -> Task<> {
+    const std::string& gang = record->move().gang();
+    co_await host_.member.gang_of_drain(gang);
+    session = co_await dedup_.session(gang, guest::isolated_tenant_of(record->definition()));
+    co_await replication::unlock(vault_, host_.ledger.unfenced(), gang);
+  });
   session->writer();
-  if (record->definition().has_libvirt())
+  if (record->definition().has_libvirt()) {
     session->cache().note_arrival(record->definition().memory_bytes(), request.intake());
+    // What an earlier daemon's page cache has spilled is nowhere else, and would cross again.
+    co_await session->logs_loaded(now() + kMaxWaitForSpilled);
+  }
   std::shared_ptr<move::ArrivingPages> pages;
   const auto take_pages = [&](std::unique_ptr<move::GuestSink> sink) {
-    pages = std::make_shared<move::ArrivingPages>(host_.member, session, source, *record,
-                                                  std::move(sink));
+    pages = std::make_shared<move::ArrivingPages>(host_, session, source, *record, std::move(sink));
     source->state<std::weak_ptr<move::ArrivingPages>>() = pages;
   };
   if (request.pages() > 0 && guests_.could_take(record->definition(), request.pages())) {
@@ -172,17 +229,25 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   Instance local_guest;
   std::shared_ptr<move::DestinationMove> receiver;
   proto::MoveBegun begun;
+  std::shared_ptr<ArrivingDisks> disks;
   const auto begin = [&]() -> Task<> {
-    local_guest = co_await make_instance(*record, request.offer());
+    if (const auto& domain = record->definition().libvirt();
+        domain.has_local_disks() && !domain.local_files().empty()) {
+      disks = std::make_shared<ArrivingDisks>(disks_->parts(), disks_->files_of(*record), *record);
+      co_await disks->before_start();
+    }
+    local_guest = co_await make_instance(*record, request.offer(), disks.get(), source);
     guests_.note_life(*local_guest, *record);
     if (!pages) take_pages(std::make_unique<move::GuestSink>(local_guest));
     receiver = std::make_shared<move::DestinationMove>(
         host_, pages, local_guest, record->move(), guests_.directory_of(local_guest->instance()));
+    receiver->disks = disks;
     begun = receiver->begin(request.zero_chunks());
   };
   if (const auto error = co_await try_await(begin())) {
     if (pages) pages->stop();
     if (pages) pages->end();
+    if (disks && !domains_->has_file_of(request.id())) co_await disks->discard();
     if (local_guest) reconciler_.reconcile_soon(request.guest());
     if (record->definition().has_libvirt())
       co_await try_await(domains_->remove_placeholder(record->definition().libvirt().uuid()));
@@ -198,7 +263,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   co_return begun;
 }
 
-Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std::string offer) {
+Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std::string offer,
+                                           ArrivingDisks* disks, net::ConnectionPtr source) {
   proto::GuestDefinition definition = record.definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record.owner());
   Instance instance;
@@ -210,11 +276,19 @@ Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std
                                        guest::Start::kEmpty, {}, std::move(offer));
   });
   both.start([&]() -> Task<> {
-    if (definition.has_libvirt()) error = co_await try_await(domains_->file_from(record), file);
+    const auto fetch = [&]() -> Task<> { file = co_await domains_->file_from(record); };
+    if (definition.has_libvirt())
+      error = co_await try_await(despite_silence(host_.member.network(), source, fetch));
   });
   co_await both.join();
+  spdlog::debug("started empty: guest={}", definition.name());
   if (!definition.has_libvirt()) co_return instance;
-  if (!error) error = co_await try_await(domains_->fence_destination(std::move(file)));
+  const auto define = [&]() -> Task<> {
+    if (disks != nullptr) co_await disks->take_names_back();
+    auto check_headers = co_await domains_->fence_destination(std::move(file));
+    if (disks != nullptr) disks->check_headers = std::move(check_headers);
+  };
+  if (!error) error = co_await try_await(define());
   if (!error) co_return instance;
   reconciler_.reconcile_soon(definition.name());
   co_await guests_.destroy(instance);

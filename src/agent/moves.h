@@ -14,6 +14,8 @@
 // steps of domains/domain_moves.h instead.
 #pragma once
 
+#include "agent/disks/arriving_disks.h"
+#include "agent/disks/local_disks.h"
 #include "agent/guest_reconciler.h"
 #include "dedup/service.h"
 #include "move/destination_move.h"
@@ -23,15 +25,16 @@ namespace gangway::agent {
 // Runs this host's end of each move. It lives as long as the loop runs. Loop only.
 class Moves {
  public:
-  // `domains` is null on a host without libvirt.
+  // `domains` and `disks` are null on a host without libvirt.
   Moves(move::Host& host, vault::Vault& vault, dedup::Service& dedup, LocalGuests& guests,
-        GuestReconciler& reconciler, DomainMoves* domains)
+        GuestReconciler& reconciler, DomainMoves* domains, LocalDisks* disks)
       : host_(host),
         vault_(vault),
         dedup_(dedup),
         guests_(guests),
         reconciler_(reconciler),
-        domains_(domains) {}
+        domains_(domains),
+        disks_(disks) {}
 
   Task<proto::MoveEnded> send(proto::MoveOrder order);
   // Returns once the new instance takes pages. The move goes on in the background.
@@ -47,7 +50,8 @@ class Moves {
   Task<> leave(move::SourceMove& move, std::string guest, Instance instance);
   Task<> arrive(move::DestinationMove& move, Instance instance);
   Task<ledger::RunDecision> await_decision(std::string guest, Task<ledger::RunDecision> steps);
-  Task<Instance> make_instance(const proto::GuestRecord& record, std::string offer);
+  Task<Instance> make_instance(const proto::GuestRecord& record, std::string offer,
+                               ArrivingDisks* disks, net::ConnectionPtr source);
   Task<> destroy_leftovers(const proto::GuestRecord& record, const std::string& guest);
 
   move::Host& host_;
@@ -56,6 +60,7 @@ class Moves {
   LocalGuests& guests_;
   GuestReconciler& reconciler_;
   DomainMoves* const domains_;
+  LocalDisks* const disks_;
 };
 
 }  // namespace gangway::agent

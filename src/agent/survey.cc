@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "agent/compression_trials.h"
+#include "dedup/tenant_secrets.h"
 #include "guest/tracking/background_hasher.h"
 #include "guest/tracking/spot_check.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/questions.h"
 #include "move/downtime_budget.h"
 #include "move/pause_forecast.h"
 
@@ -32,8 +34,12 @@ class Sampler {
       : mask_(std::max(request.one_in(), 1U) - 1) {
     if (!local_guest.isolated_tenant().empty())
       circle_ = page::hash_text(local_guest.isolated_tenant());
-    if (const proto::Gang& gang = request.staged_gang(); request.has_staged_gang())
-      staged_.emplace(gang.secret(), gang.fingerprint_bytes(), local_guest.isolated_tenant());
+    // Without its tenant's secret, this host has staged nothing of the guest.
+    if (const proto::Gang& gang = request.staged_gang(); request.has_staged_gang()) {
+      const page::Fingerprinter plain(gang.secret(), gang.fingerprint_bytes(),
+                                      local_guest.isolated_tenant());
+      staged_ = dedup::find_fingerprinter(gang, plain.seed()).value_or(plain);
+    }
   }
 
   std::optional<uint32_t> operator()(const page::Digest& digest) const {
@@ -53,18 +59,30 @@ class Sampler {
   std::optional<page::Fingerprinter> staged_;
 };
 
-void add_samples(guest::LocalGuest& local_guest, Sampler sampler, proto::GuestSurvey& found) {
+Task<> add_samples(guest::LocalGuest& local_guest, Sampler sampler, proto::GuestSurvey& found) {
+  constexpr size_t kPagesInJob = 512 * kMiB / kPageSize;
+  std::mutex mutex;
   Samples samples;
   uint64_t hashed = 0;
-  uint64_t unhashed = 0;  // in swap, or in a file
-  for (PageNumber page = 0; page < local_guest.pages(); ++page) {
-    const page::Digest& digest = local_guest.table().digest(page);
-    hashed += !digest.is_zero();
-    unhashed += digest.is_zero() && local_guest.is_stale(page);
-    if (const auto sample = sampler(digest)) samples.insert(*sample);
-  }
+  uint64_t unhashed = local_guest.stale().count();  // in swap, or in a file
+  const page::DigestTable& table = local_guest.table();
+  const auto sample_some = [&](size_t begin, size_t end) {
+    std::vector<uint32_t> some;
+    uint64_t nonzero = 0, stale = 0;
+    for (PageNumber page = table.next_nonzero(begin, end); page < end;
+         page = table.next_nonzero(page + 1, end)) {
+      ++nonzero;
+      stale += local_guest.is_stale(page);
+      if (const auto sample = sampler(table.digest(page))) some.push_back(*sample);
+    }
+    const std::lock_guard lock(mutex);
+    samples.insert(some.begin(), some.end());
+    hashed += nonzero;
+    unhashed -= stale;
+  };
+  co_await compute().for_slices(table.size(), kPagesInJob, sample_some);
   // Samples of only a part would make the guest look smaller than it is.
-  if (unhashed < local_guest.pages() / 4)
+  if (unhashed <= local_guest.pages_in_use() / 4)
     found.mutable_samples()->Add(samples.begin(), samples.end());
   found.set_nonzero_pages(hashed + unhashed);
 }
@@ -74,7 +92,8 @@ std::vector<uint32_t> find_held(guest::LocalGuest& local_guest, Sampler sampler,
                                 const Samples& wanted) {
   const page::DigestTable& table = local_guest.table();
   Samples held;
-  for (PageNumber page = 0; page < table.size(); ++page) {
+  for (PageNumber page = table.next_nonzero(0); page < table.size();
+       page = table.next_nonzero(page + 1)) {
     const auto sample = sampler(table.digest(page));
     if (sample && wanted.contains(*sample) && !held.contains(*sample) &&
         guest::find_outdated(local_guest.memory(), table, {&page, 1}).empty())
@@ -88,18 +107,20 @@ Task<proto::GuestSurvey> describe(guest::LocalGuest& local_guest, const proto::S
                                   Time deadline) {
   proto::GuestSurvey found;
   found.set_dirty_bytes_per_second(local_guest.dirty_bytes_per_second());
-  const auto quick = co_await compute().run([&] { return QuickSample::of(local_guest.memory()); });
+  found.set_hot_pages(local_guest.tracker().hot_pages);
+  QuickSample quick;
+  TaskGroup both;
+  both.start(compute().run([&] { quick = QuickSample::of(local_guest.memory()); }));
+  both.start([&]() -> Task<> {
+    if (!request.continued()) co_await guest::spot_check(local_guest, kMaxOutdatedShare);
+    found.set_unfinished(!co_await guest::hash_stale_pages(local_guest, deadline));
+    if (!found.unfinished()) co_await add_samples(local_guest, {local_guest, request}, found);
+  });
+  co_await both.join();
   const guest::LocalGuest::Compression trial = local_guest.compression;
   found.set_compressed_share(quick.confirms(trial) ? trial.share : quick.compressed_share);
   found.set_similarity_saving(quick.confirms(trial) ? trial.similarity_saving : 0);
-
-  if (!request.continued()) co_await guest::spot_check(local_guest, kMaxOutdatedShare);
-  if (co_await guest::hash_stale_pages(local_guest, deadline)) {
-    co_await compute().run([&] { add_samples(local_guest, {local_guest, request}, found); });
-  } else {
-    found.set_unfinished(true);
-    found.set_nonzero_pages(quick.nonzero_share * local_guest.pages());
-  }
+  if (found.unfinished()) found.set_nonzero_pages(quick.nonzero_share * local_guest.pages());
   co_return found;
 }
 
@@ -144,13 +165,19 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
         [&] { return find_held(local_guest, {local_guest, request}, wanted); });
     reply.mutable_held()->Add(held.begin(), held.end());
   };
-  TaskGroup guests;
+  std::map<std::string, guest::Writes> writes;
+  TaskGroup guests, measurements;
   for (const auto& local_guest : local_guests) {
     const auto asked = std::ranges::find_if(request.guests(), [&](const std::string& name) {
       return ledger::answers_to(local_guest->definition(), name);
     });
     const std::string name = asked == request.guests().end() ? "" : *asked;
     if (local_guest->is_leaving() || (name.empty() && wanted.empty())) continue;
+    if (request.one_in() == ledger::kSecondLook && !name.empty()) {
+      measurements.start([&, local_guest, name]() -> Task<> {
+        co_await try_await(guest::measure_writes(*local_guest), writes[name]);
+      });
+    }
     // A guest whose process has gone must not hide the others.
     guests.start(
         [&, local_guest, name]() -> Task<> { co_await try_await(look_at(*local_guest, name)); });
@@ -163,6 +190,14 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
       co_await try_await(forecast_pause(*local_guest, request, full_reads, hurry_from, found));
     }
     *reply.add_guests() = std::move(found);
+  }
+  co_await measurements.join();
+  for (proto::GuestSurvey& found : *reply.mutable_guests()) {
+    const guest::Writes& measured = writes[found.guest()];
+    if (measured.changed_share == 0) continue;
+    found.set_dirty_bytes_per_second(measured.bytes_per_second);
+    found.set_hot_pages(measured.hot_pages);
+    found.set_changed_share(measured.changed_share);
   }
   co_return reply;
 }

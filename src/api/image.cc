@@ -1,6 +1,6 @@
 #include "api/image.h"
 
-#include "control/own_uplink.h"
+#include "control/state/own_uplink.h"
 #include "page/digest_table.h"
 #include "proto/vault.pb.h"
 
@@ -63,8 +63,8 @@ class ImageReader {
 
   // A holder may be hostile. The last piece is held back, so that a wrong image is never whole.
   Task<> check_root(const std::string& device_state) {
-    const page::Digest root = co_await table_.root(as_bytes(device_state), Priority::kNormal);
-    if (as_text(root.bytes) == source_.image().root()) co_return;
+    const page::Digest of_state = page::sha256(as_bytes(device_state));
+    if (co_await table_.has_stored_root(source_.image().root(), of_state)) co_return;
     throw Error(Error::kCorrupt, "the image that the holders sent does not match its root");
   }
 

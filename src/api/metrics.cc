@@ -70,7 +70,11 @@ void add_host(Metrics& metrics, const HostStatus& host) {
   const Labels labels{{"rack", host.rack()}, {"host", host.name()}};
   metrics.add("gangway_host_up", "Whether the host's rack leader can reach it.", host.live(),
               labels);
+  metrics.add("gangway_host_cordoned", "Whether the host or its rack is cordoned.", host.cordoned(),
+              labels);
   metrics.add("gangway_host_guests", "Guests that the host owns.", host.guests(), labels);
+  metrics.add("gangway_host_guests_down", "Domains that it has lost, or that a move left shut off.",
+              host.guests_down(), labels);
   metrics.add("gangway_host_guests_unknown", "Whether it may have domains that it has not listed.",
               host.guests_unknown(), labels);
   metrics.add("gangway_host_memory_bytes", "Memory for guests.", host.memory_bytes(), labels);
@@ -149,6 +153,17 @@ void add_pauses(Metrics& metrics, const Drain& drain) {
       drain.worst_slowdown());
 }
 
+void add_move(Metrics& metrics, const Drain& drain, const MovingGuest& move) {
+  const Labels labels{{"drain", drain.id()}, {"guest", move.guest()}, {"tenant", move.tenant()}};
+  metrics.add("gangway_move_sent_ratio", "The share of the guest's memory that has been sent.",
+              move.share_sent(), labels);
+  metrics.add("gangway_move_write_bytes_per_second",
+              "How fast the moving guest writes to its memory.", move.write_bytes_per_second(),
+              labels);
+  metrics.add("gangway_move_throttle_ratio",
+              "The share of its time for which the guest is held back.", move.throttle(), labels);
+}
+
 void add_drain(Metrics& metrics, const Drain& drain) {
   const auto add = [&](const std::string& name, const char* help, double value, Labels more = {}) {
     more["drain"] = drain.id();
@@ -169,12 +184,17 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   add("elapsed_seconds", "How long the drain has taken.", drain.elapsed_seconds());
   add("remaining_seconds", "The drain's estimated remaining time.", drain.seconds_left());
   add_pauses(metrics, drain);
+  add("throttled_guests", "Moving guests that are throttled just now.", moves.throttled());
+  if (drain.has_max_slowdown())
+    add("slowdown_limit_ratio", "The most slowdown allowed, unless a group has its own limit.",
+        drain.max_slowdown());
+  for (const MovingGuest& move : drain.moving()) add_move(metrics, drain, move);
   for (const SlowHost& host : drain.slow_hosts()) {
     add("slow_host_info", "A host that has been slow in the drain.", 1,
         {{"host", host.name()}, {"cause", host.slow()}});
   }
   const Savings& savings = drain.savings();
-  add("sent_bytes_total", "Bytes sent by the drain's decided moves.", savings.wire_bytes());
+  add("sent_bytes_total", "Bytes sent by the drain's moves.", savings.wire_bytes());
   for (const auto& [technique, bytes] :
        {std::pair("zero", savings.zero_bytes()), std::pair("host", savings.host_bytes()),
         std::pair("rack", savings.rack_bytes()),

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/routes.h"
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 
 namespace gangway::api {
 

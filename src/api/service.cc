@@ -6,11 +6,12 @@
 #include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
+#include "control/coordinator/reconciler.h"
 #include "control/doctor/checkup.h"
 #include "control/doctor/trial.h"
-#include "control/reconciler.h"
-#include "control/requests/saved_domains.h"
+#include "control/fleet/saved_domains.h"
 #include "control/requests/vm_queries.h"
+#include "control/restore/accept_store.h"
 
 namespace gangway::api {
 namespace {
@@ -137,7 +138,7 @@ void Service::add_drain_routes() {
       if (request.sent_after + kPromptRequest < now() && request.has_client_left())
         throw Error(Error::kUnknown, "the client has given up this request");
     };
-    return drains_.start_drain_for(in, request.caller.name, request.caller.name, check_wanted);
+    return drains_.start_drain_for(in, request.caller.name, {request.caller.name}, check_wanted);
   });
   // Says what a staging would send where, and changes nothing.
   routes_.add<StageRequest, Plan>("POST /v1/staging-plans",
@@ -155,6 +156,10 @@ void Service::add_drain_routes() {
   // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.
   routes_.add<UpdateDrain, Drain>("PATCH /v1/drains/{id}",
                                   pass_to(drains_, &DrainApi::update_drain));
+  // Has these guests leave before all others of their open drains, in this order. Gives those
+  // drains.
+  routes_.add<VmNames, DrainList>("POST /v1/drains/move-first",
+                                  pass_to(drains_, &DrainApi::move_first));
   // Gives a drain's report, with every attempt at a move so far.
   routes_.add<DrainId, Report>("GET /v1/drains/{id}/report", [this](auto in, auto&) {
     return drains_.confirmed_report(in.id());
@@ -236,6 +241,8 @@ void Service::add_guest_routes() {
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", pass_to(guests_, &GuestApi::reboot_vms));
   // Sets a libvirt domain's tenant, isolation or group, in the domain's own metadata.
   routes_.add<LabelVm, VmList>("POST /v1/vms/label", pass_to(domains_, &DomainApi::label));
+  // Stops listing domains that went down with a host or in a move. It changes no domain.
+  routes_.add<ForgetVms, Empty>("POST /v1/vms/forget", pass_to(domains_, &DomainApi::forget));
   // Gives the definition that a domain's last move saved. For administrators only.
   routes_.add<Named, VmDefinition>(
       "GET /v1/vms/{name}/definition", [this](auto in, auto& request) -> Task<VmDefinition> {
@@ -286,8 +293,9 @@ void Service::add_health_routes() {
     return control::run_trial(coordinator_, in, request.caller.name);
   });
   // Tells the hosts that dispute the store to follow it, although it lacks what they have seen.
-  routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept",
-                                          pass_to(cluster_, &ClusterApi::accept_store));
+  routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept", [this](auto in, auto& request) {
+    return control::accept_store(coordinator_, in, request.caller.name);
+  });
   // Says who did what.
   routes_.add<ListEvents, EventList>(
       "GET /v1/events", [this](auto in, auto&) { return cluster_.list_settled_events(in); });

@@ -6,8 +6,8 @@
 #include "control/requests/domain_api.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/guest_api.h"
-#include "control/requests/roll_api.h"
 #include "control/requests/staging_api.h"
+#include "control/roll/roll_api.h"
 #include "ledger/server/election.h"
 #include "net/network.h"
 

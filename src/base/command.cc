@@ -162,8 +162,9 @@ CommandResult run_command(std::vector<std::string> command, std::vector<std::str
   if (!WIFEXITED(status)) return {.output = "it was killed"};
   absl::StripAsciiWhitespace(&printed);
   printed.erase(0, printed.rfind('\n') + 1);
-  if (printed.empty()) printed = fmt::format("it exited with status {}", WEXITSTATUS(status));
-  return {WEXITSTATUS(status), printed};
+  const bool is_silent = printed.empty();
+  if (is_silent) printed = fmt::format("it exited with status {}", WEXITSTATUS(status));
+  return {WEXITSTATUS(status), printed, is_silent};
 }
 
 }  // namespace gangway

@@ -11,6 +11,7 @@ namespace gangway {
 struct CommandResult {
   std::optional<int> status;  // absent if it did not exit by itself
   std::string output;         // the last line that it printed, or else what became of it
+  bool is_silent = false;     // it has exited, and printed nothing
 };
 
 // With kKill a shell starts the program, so one that cannot be run exits with 126 or 127. The

@@ -103,11 +103,18 @@ void CpuLimiter::add_lifts(int count) {
 CpuLimiter::Lifted::Lifted() { cpu_limiter().add_lifts(1); }
 CpuLimiter::Lifted::~Lifted() { cpu_limiter().add_lifts(-1); }
 
+// A thread often loses its core as it reads the CPU time. So it does not hold the lock then, which
+// a pause needs, and within the limit no other thread waits for its turn.
 void CpuLimiter::wait() {
-  const std::lock_guard in_turn(queue_);
+  std::unique_lock in_turn(queue_, std::try_to_lock);
+  if (!in_turn && !has_delayed_lately()) return;
+  if (!in_turn) in_turn.lock();
   std::unique_lock lock(mutex_);
   if (!bucket_ || now() < next_check_) return;
-  const Duration delay = bucket_->delay(now(), used());
+  lock.unlock();
+  const Duration so_far = used();
+  lock.lock();
+  const Duration delay = bucket_ ? bucket_->delay(now(), so_far) : 0s;
   if (delay > 0s) delayed_until_ = now() + delay;
   if (delay == 0s) next_check_ = now() + kCheckInterval;
   lock.unlock();

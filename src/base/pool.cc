@@ -8,12 +8,12 @@
 
 #include <algorithm>
 #include <atomic>
-#include <boost/asio/post.hpp>
 #include <thread>
 
 #include "base/cpu_limiter.h"
 #include "base/scheduling.h"
 #include "base/starvation.h"
+#include "base/workers.h"
 
 namespace gangway {
 namespace {
@@ -63,24 +63,19 @@ Task<> Pool::execute(std::function<void()> work, Priority priority) {
 }
 
 Task<> Pool::repeat(Job step, Priority priority) {
-  const auto begin = [&](auto handler) {
-    const auto resume = std::make_shared<decltype(handler)>(std::move(handler));
-    const auto job = [&step, resume] {
+  co_await on_another_thread([&](auto finish) {
+    const auto job = [&step, finish = std::move(finish)] {
       std::exception_ptr failure;
       try {
         if (step()) return true;
       } catch (...) {
         failure = std::current_exception();
       }
-      asio::post(loop(), [resume = std::move(*resume), failure = std::move(failure)]() mutable {
-        resume(failure);
-      });
+      finish(std::move(failure));
       return false;
     };
     submit(job, priority);
-  };
-  co_await asio::async_initiate<decltype(asio::use_awaitable), void(std::exception_ptr)>(
-      begin, asio::use_awaitable);
+  });
 }
 
 Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, size_t)> work,
@@ -181,7 +176,7 @@ Pool& compute() {
 
 Pool& sweeping() {
   static auto* pool =
-      new Pool(std::min<size_t>(usable_cores(), 16), -4, 5, Pool::Limiting::kDelayed);
+      new Pool(std::min<size_t>(usable_cores(), 32), -4, 5, Pool::Limiting::kDelayed);
   return *pool;
 }
 

@@ -1,11 +1,10 @@
 #include "base/starvation.h"
 
 #include <atomic>
-#include <boost/asio/post.hpp>
 #include <ctime>
 #include <thread>
 
-#include "base/async.h"
+#include "base/inbox.h"
 
 namespace gangway {
 namespace {
@@ -35,7 +34,7 @@ void ping_the_loop() {
   if (now() < last + kPingInterval / 2) return;  // another thread has just done so
   cpu_at_ping = std::clock();
   pinging = true;
-  asio::post(loop(), [] {
+  inbox_of_the_loop().post([] {
     check_ping();
     pinging = false;
   });

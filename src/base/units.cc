@@ -1,11 +1,13 @@
 #include "base/units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <initializer_list>
+#include <regex>
 
 #include "base/error.h"
 
@@ -35,7 +37,7 @@ double parse(std::string_view text, std::initializer_list<Unit> units, std::stri
       break;
     sum += number * (last_scale = unit->scale);
     next = skip(next, absl::ascii_isspace);
-    if (next == text.end() && sum < 9e18) return sum;
+    if (next == text.end() && sum < 9e18) return std::round(sum);
   }
   throw Error(Error::kInvalid, "\"{}\" is not {}", text, expected);
 }
@@ -64,11 +66,26 @@ uint64_t parse_size(std::string_view text) {
                "a size such as 256MiB or 8GiB");
 }
 
+// "25Gbps", "25 Gbit/s", "25Gb/s", "25gbps" and "25G" are all the same. "25GB/s" is in bytes.
 uint64_t parse_bit_rate(std::string_view text) {
-  return parse(
-      text,
-      {{"bps", 1}, {"kbps", 1e3}, {"Kbps", 1e3}, {"Mbps", 1e6}, {"Gbps", 1e9}, {"Tbps", 1e12}},
-      "a rate such as 400Mbps or 2.5Gbps");
+  constexpr std::string_view kExpected = "a rate such as 400Mbps or 2.5Gbps";
+  static const std::regex kBytes(
+      R"(.*[\d\s][kKmMgGtT]?[iI]?(B|[bB]ytes?|BYTES?)([pP/][sS]([eE][cC])?)?\s*)");
+  static const std::regex kBits(R"((.*[\d\s])(?:([kmgt])|([kmgt]?)(?:b|bits?)(?:ps|/s|/sec)?)\s*)",
+                                std::regex::icase);
+  constexpr size_t kLongest = 100;  // the matcher needs stack for each letter
+  const std::string given(text.substr(0, kLongest));
+  if (std::regex_match(given, kBytes))
+    throw Error(Error::kInvalid, "\"{}\" counts bytes; give {}, in bits", given, kExpected);
+  std::smatch parts;
+  double number = 0;
+  if (given == text && std::regex_match(given, parts, kBits) &&
+      absl::SimpleAtod(parts.str(1), &number)) {
+    const std::string prefix = absl::AsciiStrToLower(parts.str(2) + parts.str(3));
+    if (!prefix.empty()) number *= std::pow(1e3, 1 + std::string_view("kmgt").find(prefix));
+    if (number >= 0 && number < 9e18) return std::llround(number);
+  }
+  throw Error(Error::kInvalid, "\"{}\" is not {}", text, kExpected);
 }
 
 Duration parse_duration(std::string_view text) {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -14,6 +13,8 @@
 
 #include "base/error.h"
 #include "base/names.h"
+#include "ca/revoked_names.h"
+#include "net/address.h"
 #include "net/revocation_lists.h"
 
 namespace gangway::ca {
@@ -98,6 +99,22 @@ File lock(const Path& directory) {
 
 std::shared_ptr<EVP_PKEY> new_key() { return own(EVP_EC_gen("P-256"), EVP_PKEY_free); }
 
+std::shared_ptr<EVP_PKEY> requested_key(const Path& file) {
+  constexpr int kLeastSecurityBits = 112;  // those of RSA with 2048 bits
+  const auto request = read_pem(file, PEM_read_bio_X509_REQ, X509_REQ_free);
+  const auto key = own(X509_REQ_get_pubkey(request.get()), EVP_PKEY_free);
+  if (X509_REQ_verify(request.get(), key.get()) != 1) {
+    throw Error(Error::kInvalid, "the request {} is not signed by its key: {}", file.string(),
+                net::tls_error());
+  }
+  if (!(EVP_PKEY_is_a(key.get(), "EC") || EVP_PKEY_is_a(key.get(), "RSA")) ||
+      EVP_PKEY_get_security_bits(key.get()) < kLeastSecurityBits) {
+    throw Error(Error::kInvalid, "the key of {} must be ECDSA, or RSA with 2048 bits or more",
+                file.string());
+  }
+  return key;
+}
+
 std::shared_ptr<X509> new_certificate(EVP_PKEY* key, uint64_t serial, int days) {
   auto certificate = own(X509_new(), X509_free);
   require(X509_set_version(certificate.get(), X509_VERSION_3) &&
@@ -119,7 +136,17 @@ void add_extension(X509* certificate, int kind, const std::string& text) {
   require(X509_add_ext(certificate, extension.get(), -1));
 }
 
-void sign(X509* certificate, const X509* issuer, EVP_PKEY* key) {
+// Strict clients, such as Python from 3.13 on, want a certificate to name its issuer's key. An
+// authority of an earlier release has no such name.
+void name_issuers_key(X509* certificate, X509* issuer) {
+  const ASN1_OCTET_STRING* name = X509_get0_subject_key_id(issuer);
+  if (name == nullptr) return;
+  AUTHORITY_KEYID value{.keyid = const_cast<ASN1_OCTET_STRING*>(name)};
+  require(X509_add1_ext_i2d(certificate, NID_authority_key_identifier, &value, 0, 0) == 1);
+}
+
+void sign(X509* certificate, X509* issuer, EVP_PKEY* key) {
+  if (issuer != certificate) name_issuers_key(certificate, issuer);
   require(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
           X509_sign(certificate, key, EVP_sha256()));
 }
@@ -143,10 +170,8 @@ void publish(const net::RevocationLists& lists, const Path& path) {
 std::string alternative_names(const std::vector<std::string>& addresses) {
   std::vector<std::string> names;
   for (const std::string& address : addresses) {
-    in6_addr parsed{};
-    if (inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
-        inet_pton(AF_INET6, address.c_str(), &parsed) == 1) {
-      names.push_back("IP:" + address);
+    if (const auto ip = net::ip_in(address)) {
+      names.push_back("IP:" + ip->to_string());
       continue;
     }
     check_name("an address", address);
@@ -165,15 +190,25 @@ uint64_t serial_in(const Path& certificate) {
   return serial;
 }
 
+// By serial. An earlier release did not record them.
+std::map<uint64_t, std::string> read_roles(const Path& directory) {
+  if (!std::filesystem::exists(directory / "roles.txt")) return {};
+  const Serials roles = read_serials(directory / "roles.txt");
+  return {roles.begin(), roles.end()};
+}
+
+bool is_listed(X509_CRL* list, uint64_t serial) {
+  const auto number = own(ASN1_INTEGER_new(), ASN1_INTEGER_free);
+  require(ASN1_INTEGER_set_uint64(number.get(), serial));
+  return X509_CRL_get0_by_serial(list, nullptr, number.get()) != 0;
+}
+
 // Leaves out the last serial. A machine's two daemons may have one name, so if that is a daemon's,
 // this also leaves out the other daemon's last. An earlier release did not record roles.
 void drop_current(const std::string& name, std::vector<uint64_t>& serials, const Path& directory) {
   using Role = net::Identity::Role;
-  const Path roles_file = directory / "roles.txt", latest = directory / (name + ".pem");
-  std::map<uint64_t, std::string> roles;
-  if (std::filesystem::exists(roles_file)) {
-    for (const auto& [serial, role] : read_serials(roles_file)) roles[serial] = role;
-  }
+  const Path latest = directory / (name + ".pem");
+  std::map<uint64_t, std::string> roles = read_roles(directory);
   const auto has_role = [&](uint64_t serial) { return roles.contains(serial); };
   if (!has_role(serials.back()) &&
       (std::ranges::any_of(serials, has_role) ||
@@ -212,6 +247,7 @@ Authority::Signer Authority::make_signer(const Path& directory, const std::strin
                  fmt::format("gangway-{:08x}", static_cast<uint32_t>(random_id())));
   add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE");
   add_extension(certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
+  add_extension(certificate, NID_subject_key_identifier, fmt::format("{:016x}", random_id()));
   const Signer& signer = parent != nullptr ? *parent : made;
   sign(certificate, signer.certificate.get(), signer.key.get());
   replace_file(directory / (name + ".pem"), to_pem(PEM_write_bio_X509, certificate), 0644);
@@ -266,10 +302,11 @@ void Authority::check(const net::Identity& holder, const std::vector<std::string
 }
 
 net::TlsFiles Authority::issue(const net::Identity& holder,
-                               const std::vector<std::string>& addresses, int days) const {
+                               const std::vector<std::string>& addresses, int days,
+                               const std::optional<Path>& request) const {
   check(holder, addresses);
   const uint64_t serial = random_id();
-  const auto key = new_key();
+  const auto key = request ? requested_key(*request) : new_key();
   const auto certificate = new_certificate(key.get(), serial, days);
   if (holder.role == net::Identity::Role::kHost) {
     add_to_subject(certificate.get(), NID_localityName, holder.rack);
@@ -288,9 +325,11 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
   const File turn = lock(directory_);
   // First, so that no certificate exists that could not be revoked.
   add_serial(directory_ / "issued.txt", serial, holder.name);
-  net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
-                      directory_ / (holder.name + ".key")};
-  replace_file(files.key, key_to_pem(key.get()), 0600);
+  net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem")};
+  if (!request) {
+    files.key = directory_ / (holder.name + ".key");
+    replace_file(files.key, key_to_pem(key.get()), 0600);
+  }
   replace_file(files.certificate, chain, 0644);
   // Last, so that it also shows which issues have finished.
   add_serial(directory_ / "roles.txt", serial, net::name_of(holder.role));
@@ -317,9 +356,9 @@ size_t Authority::revoke(const std::string& name, Which which) const {
   const auto today = own(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
   size_t added = 0;
   for (const uint64_t serial : serials) {
+    if (is_listed(list.get(), serial)) continue;
     const auto number = own(ASN1_INTEGER_new(), ASN1_INTEGER_free);
     require(ASN1_INTEGER_set_uint64(number.get(), serial));
-    if (X509_CRL_get0_by_serial(list.get(), nullptr, number.get()) != 0) continue;
     X509_REVOKED* entry = X509_REVOKED_new();  // the list will own it
     require(entry != nullptr && X509_REVOKED_set_serialNumber(entry, number.get()) &&
             X509_REVOKED_set_revocationDate(entry, today.get()) &&
@@ -329,6 +368,19 @@ size_t Authority::revoke(const std::string& name, Which which) const {
   sign(list.get(), root_.certificate.get(), root_.key.get());
   publish(lists, revocation_list());
   return added;
+}
+
+bool is_revoked(const Path& directory, const net::Identity& holder) {
+  const net::RevocationLists lists = net::read_revocation_lists(directory / "revoked.pem");
+  std::map<uint64_t, std::string> roles = read_roles(directory);
+  bool is_last_revoked = false, is_last_of_role_revoked = false;
+  for (const auto& [serial, name] : read_serials(directory / "issued.txt")) {
+    if (name != holder.name) continue;
+    is_last_revoked = std::ranges::any_of(
+        lists, [number = serial](const auto& list) { return is_listed(list.get(), number); });
+    if (roles[serial] == net::name_of(holder.role)) is_last_of_role_revoked = is_last_revoked;
+  }
+  return is_last_revoked || is_last_of_role_revoked;
 }
 
 }  // namespace gangway::ca

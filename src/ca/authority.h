@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,8 +29,10 @@ class Authority {
 
   // Good for both ends of a connection. `addresses` are the IP addresses or DNS names at which
   // etcd or a browser will look for the holder. Earlier certificates of that name stay valid.
+  // With a `request` (PKCS #10, in PEM), it certifies the key of that, and writes and returns no
+  // key. Nothing else is taken from the request.
   net::TlsFiles issue(const net::Identity& holder, const std::vector<std::string>& addresses = {},
-                      int days = kDefaultDays) const;
+                      int days = kDefaultDays, const std::optional<Path>& request = {}) const;
 
   // Throws what issue() would throw for these arguments, and changes nothing.
   static void check(const net::Identity& holder, const std::vector<std::string>& addresses);

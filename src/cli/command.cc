@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
 #include <strings.h>
 
 #include <CLI/App.hpp>
@@ -91,7 +92,9 @@ static void refuse_empty_words(const std::vector<std::string_view>& words) {
     const bool is_joined = word.starts_with("--") && word.find('=') + 1 == word.size();
     const std::string_view option = is_joined ? word.substr(0, word.size() - 1) : before;
     const bool is_label = is_labelling && (option == "--group" || option == "--tenant");
-    if ((word.empty() || is_joined) && !is_label)
+    const size_t value = word.starts_with("--") ? word.find('=') + 1 : 0;
+    const bool is_empty_list = word.find_first_not_of(',', value) == std::string_view::npos;
+    if ((is_empty_list || is_joined) && !is_label)
       throw Error(Error::kInvalid, "the argument after `{}` is empty", option);
     // Without quotes that variable leaves no word, and a file may have any name, even `--dry-run`.
     if (before == "--report" && word.starts_with("--"))
@@ -122,6 +125,19 @@ static void check_values_of_flags(CLI::App& command) {
   for (CLI::App* inner : command.get_subcommands(nullptr)) check_values_of_flags(*inner);
 }
 
+// No name has a comma, so "r01,r02" is two names wherever several may be given.
+static void split_lists_of_names(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string kind =
+        option->nonpositional() ? option->get_type_name() : option->get_name(/*positional=*/true);
+    if (option->get_items_expected_max() > 1 &&
+        (kind == "PLACE" || kind == "RACK" || kind == "HOST" || kind == "NAME"))
+      option->delimiter(',')->transform(
+          [](const std::string& name) { return std::string(absl::StripAsciiWhitespace(name)); });
+  }
+  for (CLI::App* inner : command.get_subcommands(nullptr)) split_lists_of_names(*inner);
+}
+
 int run_command_line(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -145,6 +161,7 @@ int run_command_line(int argc, char** argv) {
   add_place_commands(app, invocation);
   add_vm_commands(app, invocation);
   add_move_commands(app, invocation);
+  split_lists_of_names(app);  // not those of certificates, which have lists of addresses
   add_certs_commands(app, invocation);
   check_values_of_flags(app);
   app.footer(  // last, or the subcommands would inherit it

@@ -1,5 +1,8 @@
 #include "cli/drain_run.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -28,28 +31,40 @@ void dry_run(Invocation& invocation, const api::DrainRequest& request, const Rep
   invocation.status = status_of(plan);
 }
 
-// CLI11 ends the list after `--to` one word early if PLACE would otherwise be empty.
-void refuse_ambiguous_places(const CLI::App* command, CLI::Option* places, const CLI::Option* to) {
-  places->each([=](const std::string&) {
-    const std::vector<CLI::Option*>& order = command->parse_order();  // an entry for each word
-    const auto first = std::ranges::find(order, places);
-    if (first - order.begin() < 2 || first[-1] != to || first[-2] != to) return;
-    throw Error(Error::kInvalid,
-                "it is unclear which of the names after `--to` are to be emptied; put those first, "
-                "as in `gangway {} PLACE... --to RACK...`",
-                command->get_name());
-  });
-}
-
 }  // namespace
 
-void add_place_options(CLI::App* command, std::vector<std::string>& places,
-                       std::vector<std::string>& to) {
-  auto* first = command->add_option("PLACE", places, "The racks or hosts to empty")->required();
-  refuse_ambiguous_places(
-      command, first,
-      add_value(command, "--to", "RACK", to,
-                "The racks that may take the guests (default: any); give it after PLACE"));
+// CLI11 would take the last name after `--to` for a required PLACE, however many there are.
+void PlaceOptions::add_to(CLI::App* command) {
+  command_ = command->get_name();
+  command->add_option("PLACE", places_, "The racks or hosts to empty; at least one");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--to", [this](const auto& words) { after_to_.push_back(words); },
+          "The racks or hosts that may take the guests (default: any)")
+      ->trigger_on_parse()
+      ->type_name("PLACE...");
+}
+
+void PlaceOptions::fill(List& places, List& to) const {
+  const auto add = [](List& list, const std::string& word) {
+    for (const auto name : absl::StrSplit(word, ',', absl::SkipWhitespace()))
+      list.Add(std::string(absl::StripAsciiWhitespace(name)));
+  };
+  const auto has_several = [](const auto& words) { return words.size() > 1; };
+  for (const std::string& word : places_) add(places, word);
+  for (const std::vector<std::string>& words : after_to_) {
+    const bool ends_with_place = places_.empty() && has_several(words);
+    if (ends_with_place && (words.size() > 2 || !places.empty() || words[0].ends_with(','))) {
+      throw Error(Error::kInvalid,
+                  "it is unclear which of the names after `--to` are to be emptied; put those "
+                  "first, as in `gangway {} PLACE... --to PLACE...`",
+                  command_);
+    }
+    for (const std::string& word : words)
+      add(ends_with_place && &word == &words.back() ? places : to, word);
+  }
+  if (places.empty())
+    throw Error(Error::kInvalid, "name the racks or hosts, as in `gangway {} PLACE...`", command_);
 }
 
 void add_limit_options(CLI::App* command, DrainOptions& options) {
@@ -59,12 +74,15 @@ void add_limit_options(CLI::App* command, DrainOptions& options) {
             "The cores of each host to use (default: 45% of them)");
   add_value(command, "--max-pause", "TIME", options.max_pause,
             "The longest downtime of a guest (default: 300ms)");
+  add_value(
+      command, "--max-slowdown", "PERCENT", options.max_slowdown,
+      "The most that a guest may be throttled, over any 5 s, such as 30% (default: no limit)");
   command
       ->add_option("--verify", options.verify,
                    "full: read all of each guest's memory in its pause, even if the kernel shows "
                    "what was written")
       ->check(CLI::IsMember({"auto", "full"}))
-      ->capture_default_str();
+      ->default_str("auto");
   add_value(command, "--reason", "TEXT", options.reason,
             "Such as a ticket, for the report and the events");
 }
@@ -80,11 +98,11 @@ void add_drain_options(CLI::App* command, DrainOptions& options) {
       ->excludes(report, dry_run);
   command->add_option("--dedup", options.dedup, "Where to look for a page before sending it")
       ->check(CLI::IsMember(kDedup))
-      ->capture_default_str()
+      ->default_str("rack")
       ->group("For comparison");
   command->add_option("--compress", options.compress, "Whether to compress pages")
       ->check(CLI::IsMember({"auto", "off"}))
-      ->capture_default_str()
+      ->default_str("auto")
       ->group("For comparison");
 }
 
@@ -94,6 +112,17 @@ double finite_cores(double cores) {
   return cores;
 }
 
+// A bare 1 could mean 1% or 100%, so the sign is required. 0 is the same either way.
+double parse_slowdown(const std::string& text) {
+  absl::string_view number = absl::StripAsciiWhitespace(text);
+  const bool has_sign = absl::ConsumeSuffix(&number, "%");
+  double percent = 0;
+  if (absl::SimpleAtod(number, &percent) && percent >= 0 && percent <= 100 &&
+      (has_sign || percent == 0))
+    return std::abs(percent) / 100;
+  throw Error(Error::kInvalid, "\"{}\" is not a slowdown from 0% to 100%, such as 30%", text);
+}
+
 api::DrainRequest request_for(const DrainOptions& options) {
   api::DrainRequest request;
   if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
@@ -101,12 +130,13 @@ api::DrainRequest request_for(const DrainOptions& options) {
   if (options.max_pause) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   }
+  if (options.max_slowdown) request.set_max_slowdown(parse_slowdown(*options.max_slowdown));
   if (options.deadline) request.set_deadline_seconds(to_seconds(parse_window(*options.deadline)));
   if (options.deadline) request.set_deadline_unix_ms(end_unix_ms(*options.deadline));
   request.set_reason(options.reason);
-  request.set_dedup(kDedup.at(options.dedup));
-  request.set_compress(options.compress == "auto");
-  request.set_verify_full(options.verify == "full");
+  if (!options.dedup.empty()) request.set_dedup(kDedup.at(options.dedup));
+  if (!options.compress.empty()) request.set_compress(options.compress == "auto");
+  if (!options.verify.empty()) request.set_verify_full(options.verify == "full");
   return request;
 }
 
@@ -138,15 +168,15 @@ api::Report fetch_report(Client& client, const std::string& drain) {
 }
 
 // Whoever asks how a drain has ended gets status 0 only if its places may be switched off now, and
-// it has left no guest down. A guest that has gone needs no return.
+// it has left no guest down, or on a host that is silent. A guest that has gone needs no return.
 ExitStatus status_of(const api::Drain& drain) {
   const bool is_done = drain.kind() == DrainRecord::EMPTY_PLACES
                            ? drain.safe_to_switch_off()
                            : drain.result() == DrainRecord::DRAINED;
   const bool misses_one = drain.kind() == DrainRecord::MOVE_GUESTS && !drain.gone().empty();
-  return is_done && !misses_one && !leaves_a_definition(drain) && drain.moves().lost() == 0
-             ? kSuccess
-             : kGuestsLeftBehind;
+  const bool all_run = drain.moves().lost() + drain.moves().unknown() == 0;
+  return is_done && !misses_one && !leaves_a_definition(drain) && all_run ? kSuccess
+                                                                          : kGuestsLeftBehind;
 }
 
 ExitStatus status_of(const api::Plan& plan) {

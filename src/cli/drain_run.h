@@ -11,15 +11,17 @@ struct DrainOptions {
   std::optional<std::string> cap;
   std::optional<double> cpu;
   std::optional<std::string> max_pause;
+  std::optional<std::string> max_slowdown;
   std::optional<std::string> deadline;
-  std::string dedup = "rack";
-  std::string compress = "auto";
+  // These three are empty unless they are given, so that an open drain keeps its own.
+  std::string dedup;
+  std::string compress;
   // "full" reads all memory in each pause, and so does not rely on the kernel's record of writes.
   // That gain was not measured. It is off because pauses grow with memory: with guests of 8 GiB the
   // median was 494 ms, not 30 (one run each), and the default limit refused 15 of the 32 guests of
   // `mixed-sizes`. Turn it on, with a longer --max-pause, if you do not trust that record on your
   // kernel. See journal/short-pause.md and journal/full-read.md.
-  std::string verify = "auto";
+  std::string verify;
   std::string reason;
   std::string report;
   bool dry_run = false;
@@ -28,10 +30,22 @@ struct DrainOptions {
 
 void add_limit_options(CLI::App* command, DrainOptions& options);  // those that a roll has too
 void add_drain_options(CLI::App* command, DrainOptions& options);  // all of them
-void add_place_options(CLI::App* command, std::vector<std::string>& places,
-                       std::vector<std::string>& to);
 
-double finite_cores(double cores);  // or it throws
+// PLACE... and `--to PLACE...`, in either order.
+class PlaceOptions {
+ public:
+  using List = google::protobuf::RepeatedPtrField<std::string>;
+  void add_to(CLI::App* command);
+  void fill(List& places, List& to) const;  // throws Error::kInvalid if they cannot be told apart
+
+ private:
+  std::string command_;
+  std::vector<std::string> places_;
+  std::vector<std::vector<std::string>> after_to_;  // the words after each `--to`
+};
+
+double finite_cores(double cores);               // or it throws
+double parse_slowdown(const std::string& text);  // "30%", to 0.3; or it throws
 api::DrainRequest request_for(const DrainOptions& options);
 
 // It is opened before anything is started, so that a bad path is found while it costs nothing. An

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/units.h"
 #include "cli/staging_text.h"
@@ -17,6 +18,7 @@ using proto::DrainRecord;
 
 constexpr size_t kMaxUplinksShown = 8;
 constexpr size_t kMaxSlowHostsShown = 5;
+constexpr int kMaxMovesInPipe = 8;
 
 std::string places(const api::Drain& drain) { return joined(drain.places()); }
 
@@ -48,6 +50,7 @@ std::string describe_moves(const api::Drain& drain) {
   std::string text =
       fmt::format("{}/{} moved, {} moving", moves.committed(), moves.guests(), moves.moving());
   if (moves.redirected() > 0) text += fmt::format(", {} redirected", moves.redirected());
+  if (moves.throttled() > 0) text += fmt::format(", {} throttled", moves.throttled());
   if (moves.aborted() > 0) text += ", " + counted(moves.aborted(), "abort");
   if (moves.refused() > 0) text += fmt::format(", {} refused", moves.refused());
   return text;
@@ -62,6 +65,23 @@ std::string slow_hosts(const api::Drain& drain, bool with_recovered) {
                                 host.recovered() ? ", for a while" : ""));
   }
   return first_few(hosts, kMaxSlowHostsShown);
+}
+
+std::vector<std::string> row_of(const api::MovingGuest& guest) {
+  return {guest.guest(),
+          guest.source() + " → " + guest.destination(),
+          seconds(guest.seconds()),
+          percent(guest.share_sent(), 1) + " sent",
+          "writes " + format_bytes(guest.write_bytes_per_second()) + "/s",
+          guest.throttle() > 0 ? "THROTTLED by " + percent(guest.throttle(), 1) : ""};
+}
+
+std::string describe_moving(const api::Drain& drain, int most, std::string_view indent) {
+  Columns columns;
+  for (const api::MovingGuest& guest : drain.moving() | std::views::take(most))
+    columns.add(row_of(guest));
+  const int more = drain.moving_size() - most;
+  return columns.text(indent) + (more > 0 ? fmt::format("{}and {} more\n", indent, more) : "");
 }
 
 std::string time_left(const api::Drain& drain) {
@@ -83,22 +103,48 @@ std::string pauses(const api::Pauses& pause) {
                      pause.p99_ms(), pause.max_ms());
 }
 
-std::string describe_savings(const api::Savings& savings) {
+std::string describe_savings(const api::Savings& savings, const std::string& files) {
   Columns columns;
-  const auto add = [&](const char* what, const char* sign, uint64_t bytes) {
+  const auto add = [&](const std::string& what, const char* sign, uint64_t bytes) {
     columns.add({what, fmt::format("{:>9}", (bytes > 0 ? sign : "") + format_bytes(bytes)),
                  fmt::format("{:>4}", percent(bytes, savings.memory_bytes()))});
   };
   add("guests' memory", "", savings.memory_bytes());
   add("written again while moving", "+", savings.rewritten_bytes());
   if (savings.retried_bytes() > 0) add("earlier attempts", "+", savings.retried_bytes());
+  if (savings.open_bytes() > 0) add("moves that are still open", "+", savings.open_bytes());
   add("zero pages", "-", savings.zero_bytes());
   add("already on the host", "-", savings.host_bytes());
   add("already in the rack", "-", savings.rack_bytes());
   add("compression and deltas", "-", savings.compression_bytes());
   add("similar pages", "-", savings.similarity_bytes());
-  add("crossed the core, with headers", "", savings.wire_bytes());
+  add("crossed the core, with headers" + files, "", savings.wire_bytes());
   return columns.text("  ");
+}
+
+std::string describe_setbacks(const api::Drain& drain, Detail detail) {
+  const api::MoveTotals& moves = drain.moves();
+  const bool has_restarts = moves.restored() + moves.rebooted() > 0;
+  const bool has_any =
+      has_restarts || moves.aborted() > 0 || drain.resent() > 0 || !drain.uncounted_racks().empty();
+  if (detail == Detail::kBrief && !has_any) return "";
+  std::string text =
+      fmt::format("{}, {} resent", counted(moves.aborted(), "abort"), count_resent(drain));
+  if (has_restarts)
+    text += fmt::format(", {} restored, {} rebooted", counted(moves.restored(), "guest"),
+                        moves.rebooted());
+  text += ".\n" + describe_resends(drain);
+  if (detail == Detail::kBrief) return text;
+  const auto also = [&](uint64_t pages, std::string_view how) {
+    if (pages > 0) text += fmt::format("  {} {}\n", counted(pages, "page"), how);
+  };
+  also(drain.pages().lost_in_flight(), "lost in flight, when a host or a link failed");
+  also(drain.pages().lacked_bases(),
+       "sent again in full, since the page that each was compressed against was missing");
+  also(drain.pages().with_device_state(),
+       "of firmware and other small RAM blocks went with device states, and were not shared");
+  also(drain.pages_off_rack(), "also crossed, in image replicas that had to leave their rack");
+  return text;
 }
 
 std::string describe_losses(const api::Drain& drain) {
@@ -112,6 +158,10 @@ std::string describe_losses(const api::Drain& drain) {
   const auto named = std::ranges::count(drain.lost(), "", &api::Straggler::destination);
   if (drain.moves().lost() > named)
     text += fmt::format("DOWN: {} more.\n", drain.moves().lost() - named);
+  for (const api::Straggler& domain : drain.unknown())
+    text += fmt::format("UNKNOWN {}: {}.\n", domain.guest(), domain.reason());
+  if (const int64_t more = int64_t{drain.moves().unknown()} - drain.unknown_size(); more > 0)
+    text += fmt::format("UNKNOWN: {} more.\n", more);
   return text;
 }
 
@@ -141,6 +191,10 @@ std::string verdict(const api::Drain& drain) {
   if (drain.state() != DrainRecord::FINISHED) {
     return text + fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(),
                               state_of(drain), places(drain));
+  }
+  if (const uint64_t bytes = drain.pages().disk_bytes_resent(); bytes > 0) {
+    text += fmt::format("Up to {} of local files crossed again, since the rack had lost them.\n",
+                        format_bytes(bytes));
   }
   text += describe_definitions(drain.definitions());
   if (!drain.inactive_domains().empty()) {
@@ -184,6 +238,8 @@ std::string state_of(const api::Drain& drain) {
   if (drain.staged().expired()) return "expired";
   if (drain.moves().lost() > 0 && drain.result() == DrainRecord::DRAINED)
     return fmt::format("drained, {} down", drain.moves().lost());
+  if (drain.moves().unknown() > 0 && drain.result() == DrainRecord::DRAINED)
+    return fmt::format("drained, {} unknown", drain.moves().unknown());
   return absl::AsciiStrToLower(drain.state() == DrainRecord::FINISHED
                                    ? DrainRecord::Result_Name(drain.result())
                                    : DrainRecord::State_Name(drain.state()));
@@ -210,9 +266,10 @@ std::string headline(const api::Drain& drain) {
     return fmt::format("Staging {}: {}, cap {}\n", drain.id(), places(drain),
                        format_bit_rate(drain.cap_bits_per_second()));
   }
-  return fmt::format("Drain {}: {}, cap {}, pauses up to {}\n", drain.id(), task_of(drain),
-                     format_bit_rate(drain.cap_bits_per_second()),
-                     format_duration(drain.max_pause_us() * 1us));
+  return fmt::format(
+      "Drain {}: {}, cap {}, pauses up to {}{}\n", drain.id(), task_of(drain),
+      format_bit_rate(drain.cap_bits_per_second()), format_duration(drain.max_pause_us() * 1us),
+      drain.has_max_slowdown() ? ", slowdown up to " + exact_percent(drain.max_slowdown()) : "");
 }
 
 std::string progress_line(const api::Drain& drain) {
@@ -224,8 +281,8 @@ std::string progress_line(const api::Drain& drain) {
     text += "; slow: " + slow;
   }
   if (is_staging(drain)) return fmt::format("{}; {}\n", text, outlook(drain));
-  return fmt::format("{}; {} saved; {}\n", text, format_bytes(saved_bytes(drain.savings())),
-                     outlook(drain));
+  return fmt::format("{}; {} saved; {}\n{}", text, format_bytes(saved_bytes(drain.savings())),
+                     outlook(drain), describe_moving(drain, kMaxMovesInPipe, "            "));
 }
 
 std::string progress_screen(const api::Drain& drain) {
@@ -243,22 +300,21 @@ std::string progress_screen(const api::Drain& drain) {
   if (is_staging(drain)) return fmt::format("\n{}\n  {}\n", gauges.text("  "), outlook(drain));
   Columns stragglers;
   for (const api::Straggler& guest : drain.stragglers()) {
-    const bool moving = !guest.destination().empty();
-    stragglers.add({guest.guest(), guest.source() + (moving ? " → " + guest.destination() : ""),
-                    moving ? seconds(guest.seconds()) : "waiting",
-                    guest.attempts() > 0 ? counted(guest.attempts(), "abort") : "",
-                    guest.reason()});
+    if (guest.reason().empty()) continue;
+    stragglers.add(
+        {guest.guest(), guest.source(), guest.destination().empty() ? "waiting" : "moving",
+         guest.attempts() > 0 ? counted(guest.attempts(), "abort") : "", guest.reason()});
   }
   const std::string slow = slow_hosts(drain, /*with_recovered=*/false);
-  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}{}",
+  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}\n{}{}",
                      gauges.text("  "), seconds(drain.elapsed_seconds()), outlook(drain),
                      format_bytes(drain.savings().wire_bytes()),
                      format_bytes(saved_bytes(drain.savings())), pauses(drain.pause()),
-                     slow.empty() ? "" : "  slow: " + slow + "\n",
-                     drain.stragglers().empty() ? "" : "\n", stragglers.text("  "));
+                     slow.empty() ? "" : "  slow: " + slow + "\n", stragglers.text("  "),
+                     describe_moving(drain, drain.moving_size(), "  "));
 }
 
-std::string describe_outcome(const api::Drain& drain) {
+std::string describe_outcome(const api::Drain& drain, Detail detail) {
   if (is_staging(drain)) return describe_staging(drain);
   const api::MoveTotals& moves = drain.moves();
   std::string text =
@@ -273,7 +329,15 @@ std::string describe_outcome(const api::Drain& drain) {
   } else if (drain.misses_deadline()) {
     text += fmt::format("It WILL MISS its deadline, {}.\n", deadline_of(drain));
   }
-  if (moves.committed() > 0) text += describe_savings(drain.savings());
+  const uint64_t disk_bytes = drain.pages().disk_bytes();
+  const std::string files =
+      disk_bytes == 0 ? "" : fmt::format(" and {} of local files", format_bytes(disk_bytes));
+  if (detail == Detail::kReport && (moves.committed() > 0 || drain.savings().open_bytes() > 0)) {
+    text += describe_savings(drain.savings(), files);
+  } else if (moves.committed() > 0) {
+    text += fmt::format("Sent {} for {} of memory{}.\n", format_bytes(drain.savings().wire_bytes()),
+                        format_bytes(drain.savings().memory_bytes()), files);
+  }
   if (drain.has_staged()) text += describe_adopted(drain.staged());
   if (moves.committed() > 0 || drain.pause().max_ms() > 0)
     text += fmt::format("Pauses: {}.\n", pauses(drain.pause()));
@@ -295,8 +359,9 @@ std::string describe_outcome(const api::Drain& drain) {
                     counted(moves.unreadable(), "move"));
   }
   if (moves.without_stats() > 0) {
-    text += fmt::format("These figures may lack bytes and pauses of {} whose source told none.\n",
-                        counted(moves.without_stats(), "attempt"));
+    text += fmt::format(
+        "These figures may lack bytes and pauses of {} whose source host sent no statistics.\n",
+        counted(moves.without_stats(), "attempt"));
   }
   if (moves.pauses_unseen() > 0) {
     text += fmt::format("{} may have been longer, since a daemon died as it resumed the guest.\n",
@@ -314,28 +379,16 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("Slow hosts: {}.\n", slow_hosts(drain, /*with_recovered=*/true));
   }
   if (drain.worst_slowdown() > 0) {
-    text += fmt::format("Worst slowdown of a guest, over five seconds: {}.\n",
-                        percent(drain.worst_slowdown(), 1));
+    text += fmt::format(
+        "Worst slowdown of a guest, over five seconds: {}{}.\n", percent(drain.worst_slowdown(), 1),
+        detail == Detail::kBrief ? fmt::format("; `gangway drains report {}` says who", drain.id())
+                                 : "");
   }
   if (moves.redirected() > 0) {
-    text += fmt::format("{} went on from a slow host to another of its rack.\n",
+    text += fmt::format("{} had a slow destination, and went to another host of the same rack.\n",
                         counted(moves.redirected(), "move"));
   }
-  text +=
-      fmt::format("{}, {} resent, {} restored, {} rebooted.\n", counted(moves.aborted(), "abort"),
-                  count_resent(drain), counted(moves.restored(), "guest"), moves.rebooted());
-  text += describe_resends(drain);
-  const auto also = [&](uint64_t pages, std::string_view how) {
-    if (pages > 0) text += fmt::format("  {} {}\n", counted(pages, "page"), how);
-  };
-  also(drain.pages().lost_in_flight(), "lost in flight, in moves that broke");
-  also(drain.pages().lacked_bases(), "pulled again, for want of a base or an earlier version");
-  also(drain.pages().with_device_state(),
-       "of firmware and other small RAM blocks went with device states, and were not shared");
-  if (drain.pages_off_rack() > 0) {
-    text += fmt::format("  {} also crossed, in image replicas that had to leave their rack\n",
-                        counted(drain.pages_off_rack(), "page"));
-  }
+  text += describe_setbacks(drain, detail);
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
   }

@@ -9,6 +9,9 @@ namespace {
 std::string note_on(const api::PlannedMove& move) {
   std::vector<std::string> notes;
   if (!move.refused().empty()) notes.push_back("refused: " + move.refused());
+  if (move.priority() != 0) notes.push_back(fmt::format("priority {}", move.priority()));
+  if (move.refused().empty() && move.disk_bytes() > 0)
+    notes.push_back(fmt::format("and up to {} of local files", format_bytes(move.disk_bytes())));
   if (!move.throttled().empty()) notes.push_back("slowed: " + move.throttled());
   if (!move.reads_all_because().empty()) {
     notes.push_back(fmt::format("its pause reads all memory, in about {}: {}",
@@ -23,10 +26,15 @@ std::string describe_definitions(
     const google::protobuf::RepeatedPtrField<api::Straggler>& domains) {
   std::string text = domains.empty() ? "" : "The definitions of domains that are shut off:\n";
   for (const api::Straggler& domain : domains) {
-    text += domain.destination().empty() ? fmt::format("  {} stays on {}: {}\n", domain.guest(),
-                                                       domain.source(), domain.reason())
-                                         : fmt::format("  {}: from {} to {}\n", domain.guest(),
-                                                       domain.source(), domain.destination());
+    const std::string files =
+        domain.disk_bytes() == 0
+            ? ""
+            : fmt::format(", with {} of local files", format_bytes(domain.disk_bytes()));
+    text += domain.destination().empty()
+                ? fmt::format("  {} stays on {}: {}\n", domain.guest(), domain.source(),
+                              domain.reason())
+                : fmt::format("  {}: from {} to {}{}\n", domain.guest(), domain.source(),
+                              domain.destination(), files);
   }
   return text;
 }
@@ -59,13 +67,14 @@ std::string describe_plan(const api::Plan& plan) {
   }
   if (plan.similarity_bytes() > 0) {
     text += fmt::format(
-        "That counts on similar pages to save {}, which they do if the cap is the limit.\n",
+        "That assumes {} saved by compressing against similar pages, which is done only while the "
+        "cap is full.\n",
         format_bytes(plan.similarity_bytes()));
   }
   if (plan.host_seconds() > plan.seconds()) {
-    text +=
-        fmt::format("The hosts, and not the cap, may be the limit: the busiest could need {}.\n",
-                    seconds(plan.host_seconds()));
+    text += fmt::format(
+        "The hosts may be the bottleneck, and not the cap: the busiest could need {}.\n",
+        seconds(plan.host_seconds()));
   }
   if (!plan.shut_down().empty()) {
     text += fmt::format("These cannot move, and would be asked to shut down: {}.\n",
@@ -85,17 +94,24 @@ std::string describe_plan(const api::Plan& plan) {
         fmt::join(plan.obstacles(), "\n  "));
   }
   if (plan.unsurveyed() > 0) {
-    text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
+    text += counted(plan.unsurveyed(), "guest") +
+            " could not be sampled, and may send less than this.\n";
   }
   if (plan.unasked_hooks() > 0) {
     text += fmt::format("A before_move hook may yet veto {}. A dry run does not run hooks.\n",
                         counted(plan.unasked_hooks(), "move"));
   }
+  if (plan.unasked_instances() > 0) {
+    text += fmt::format(
+        "Nova's scheduler has not judged {}, and may yet refuse. The coordinator's "
+        "log may say why.\n",
+        counted(plan.unasked_instances(), "move"));
+  }
   if (!plan.deadline_obstacle().empty()) {
     text += fmt::format("That misses the deadline of {} at any cap, because {}.\n",
                         seconds(plan.deadline_seconds()), plan.deadline_obstacle());
   } else if (plan.deadline_seconds() > 0) {
-    text += fmt::format("{} {} the deadline of {}, which takes a cap of {}.\n",
+    text += fmt::format("{} {} the deadline of {}, which needs a cap of at least {}.\n",
                         refused > 0 ? "Moving the others" : "That",
                         plan.meets_deadline() ? "meets" : "misses",
                         seconds(plan.deadline_seconds()), format_bit_rate(plan.cap_for_deadline()));

@@ -22,6 +22,20 @@ std::string phases_of(const proto::MoveRecord& move) {
                          : text;
 }
 
+std::string describe_slowed(const api::Report& report) {
+  if (report.slowed().empty()) return "";
+  Columns columns({"SLOWED", "TENANT", "FROM", "UNTIL", "FOR", "BY UP TO", "WORST 5 S", "WHY"});
+  for (const api::SlowedGuest& guest : report.slowed()) {
+    const bool is_timed = guest.from_unix_ms() != 0;
+    columns.add({guest.guest(), guest.tenant().empty() ? "-" : guest.tenant(),
+                 is_timed ? local_time(guest.from_unix_ms()) : "-",
+                 is_timed ? local_time(guest.until_unix_ms()) : "-",
+                 is_timed ? seconds(guest.seconds()) : "-", percent(guest.throttle(), 1),
+                 percent(guest.slowdown(), 1), guest.reason()});
+  }
+  return "\n" + columns.text();
+}
+
 }  // namespace
 
 std::string describe_report(const api::Report& report) {
@@ -31,8 +45,8 @@ std::string describe_report(const api::Report& report) {
     const proto::MoveStats& stats = move.stats();
     std::string note = move.reason();
     if (stats.throttled() > 0) {
-      note += fmt::format("{}throttled by up to {}: {}", note.empty() ? "" : "; ",
-                          percent(stats.throttled(), 1), stats.throttle_reason());
+      note += fmt::format("{}throttled by up to {}", note.empty() ? "" : "; ",
+                          percent(stats.throttled(), 1));
     }
     if (move.pause_end_unseen())
       note += fmt::format("{}its pause may have been longer", note.empty() ? "" : "; ");
@@ -52,8 +66,9 @@ std::string describe_report(const api::Report& report) {
       "{}Started by {} at {}.\n{}\n{}{}{}{}", headline(report.drain()), report.drain().started_by(),
       local_time(report.drain().started_unix_ms()),
       report.drain().reason().empty() ? "" : "Reason: " + report.drain().reason() + "\n",
-      is_staging(report.drain()) ? "" : moves.text(), report.restarts().empty() ? "" : "\n",
-      restarts.text(), describe_outcome(report.drain()));
+      is_staging(report.drain()) ? "" : moves.text() + describe_slowed(report),
+      report.restarts().empty() ? "" : "\n", restarts.text(),
+      describe_outcome(report.drain(), Detail::kReport));
 }
 
 }  // namespace gangway::cli

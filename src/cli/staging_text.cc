@@ -23,10 +23,13 @@ std::string describe_staging(const api::Drain& staging) {
         staging.id(), staged.expired() ? "has expired" : "was cancelled", count_resent(staging),
         describe_resends(staging), describe_lost(staged));
   }
+  const uint64_t disk_bytes = staged.pages().disk_bytes();
+  const std::string files =
+      disk_bytes == 0 ? "" : fmt::format(" and {} of local files", format_bytes(disk_bytes));
   std::string text = fmt::format(
-      "\nStaged {} of {} in {}: {} of memory, for which {} crossed the core.\n",
+      "\nStaged {} of {} in {}: {} of memory{}, for which {} crossed the core.\n",
       staged.staged_guests(), counted(staged.guests(), "guest"), seconds(staged.seconds()),
-      format_bytes(staged.memory_bytes()), format_bytes(staged.pages().wire_bytes()));
+      format_bytes(staged.memory_bytes()), files, format_bytes(staged.pages().wire_bytes()));
   if (staged.ready() && staged.guests() == 0) text = "\nNo guest there would leave its rack.\n";
   if (staged.changing_bytes() > 0)
     text += format_bytes(staged.changing_bytes()) + " keeps changing, and was left out.\n";

@@ -42,6 +42,8 @@ std::string percent(double part, double whole) {
   return fmt::format("{:.0f}%", whole > 0 ? 100 * part / whole : 0);
 }
 
+std::string exact_percent(double share) { return fmt::format("{:g}%", 100 * share); }
+
 std::string bar(double part, double whole, int width) {
   const long filled = whole > 0 ? std::lround(width * part / whole) : 0;
   std::string text;

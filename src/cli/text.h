@@ -23,6 +23,7 @@ class Columns {
 std::string counted(uint64_t count, std::string_view noun);  // "1 guest", "2 guests"
 std::string seconds(double time);                            // "1.5 s"
 std::string percent(double part, double whole);              // "37%"
+std::string exact_percent(double share);                     // of a limit: "2.5%"
 std::string bar(double part, double whole, int width);
 std::string joined(const auto& texts, std::string_view separator = ", ") {
   return fmt::to_string(fmt::join(texts, separator));

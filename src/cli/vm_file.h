@@ -7,7 +7,7 @@
 
 namespace gangway::cli {
 
-// Reads a file of [[vm]] tables, as docs/configuration.md describes it. Throws Error::kInvalid.
+// Reads a file of [[vm]] tables, as lab/emulated-guests.md describes it. Throws Error::kInvalid.
 std::vector<api::NewVm> read_definitions(const Path& file);
 
 }  // namespace gangway::cli

@@ -61,14 +61,18 @@ std::string describe_vm(const api::VmDetails& details) {
   add("Group", vm.group());
   add("Image on", joined(vm.image_hosts()));
   add("Note", note_on(vm));
-  if (details.moves().empty()) return facts.text();
+  const std::string removed =
+      details.may_lack_older_moves()
+          ? "Its moves in drains that `gangway drains list` no longer has are not shown.\n"
+          : "";
+  if (details.moves().empty()) return facts.text() + removed;
   Columns moves({"WHEN", "DRAIN", "FROM", "TO", "OUTCOME", "NOTE"});
   for (const proto::MoveRecord& move : details.moves()) {
     moves.add({local_time(move.decided_unix_ms()), move.gang(), move.source(), move.destination(),
                absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
                move.reason()});
   }
-  return facts.text() + "\n" + moves.text();
+  return facts.text() + "\n" + moves.text() + removed;
 }
 
 }  // namespace gangway::cli

@@ -27,9 +27,17 @@ Duration parse_window(const std::string& text, std::time_t from) {
   }
 }
 
-int64_t end_unix_ms(const std::string& text) {
-  const std::time_t from = std::time(nullptr);
-  return is_time_of_day(text) ? from * 1000 + parse_window(text, from) / 1ms : 0;
+int64_t end_unix_ms(const std::string& text, std::time_t from) {
+  constexpr Duration kFarthest = 18h;
+  if (!is_time_of_day(text)) return 0;
+  const Duration length = parse_window(text, from);
+  if (length > kFarthest) {
+    throw Error(Error::kConflict,
+                "{0} has just passed; give a later time, or a length such as {1}h if you mean the "
+                "next {0}",
+                text, length / 1h);
+  }
+  return from * 1000 + length / 1ms;
 }
 
 }  // namespace gangway::cli

@@ -14,7 +14,8 @@ inline bool is_time_of_day(const std::string& text) { return text.find(':') != s
 Duration parse_window(const std::string& text, std::time_t from = std::time(nullptr));
 
 // The end of a window that is given as a time of day, and otherwise 0. A length would slip by as
-// long as the request waits for a coordinator.
-int64_t end_unix_ms(const std::string& text);
+// long as the request waits for a coordinator. Throws Error::kConflict if that time has passed in
+// the last six hours: just after 06:00, "06:00" would let work go on through the working day.
+int64_t end_unix_ms(const std::string& text, std::time_t from = std::time(nullptr));
 
 }  // namespace gangway::cli

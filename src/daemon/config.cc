@@ -6,8 +6,11 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/network_v6.hpp>
 
 #include "base/names.h"
+#include "disks/directories.h"
+#include "net/address.h"
 #include "net/config.h"
 
 namespace gangway::daemon {
@@ -35,7 +38,8 @@ Path read_program(const ConfigTable& table, std::string_view key) {
 }
 
 guest::Settings read_guests(const ConfigTable& table) {
-  table.allow_only({"emulated_program", "track_writes", "libvirt_uri", "allow"});
+  table.allow_only({"emulated_program", "track_writes", "libvirt_uri", "allow", "disk_directories",
+                    "keep_old_disks"});
   guest::Settings guests;
   if (table.has("emulated_program")) {
     guests.emulated_program = read_program(table, "emulated_program");
@@ -50,6 +54,13 @@ guest::Settings read_guests(const ConfigTable& table) {
   // that path or element to any host that has been taken over. Add one when a dry run names it and
   // you accept that. See journal/hostile-hosts.md.
   if (table.has("allow")) guests.allow = table.texts("allow");
+  if (table.has("disk_directories")) {
+    const std::vector<std::string> paths = table.texts("disk_directories");
+    guests.disk_directories.assign(paths.begin(), paths.end());
+    table.check_value("disk_directories", [&] { disks::Directories{guests.disk_directories}; });
+  }
+  if (table.has("keep_old_disks"))
+    guests.keep_old_disks = table.duration("keep_old_disks", 0s, 365 * 24h);
   if (table.has("track_writes")) guests.track_writes = table.flag("track_writes");
   return guests;
 }
@@ -81,16 +92,35 @@ uint64_t read_memory(const ConfigTable& root) {
   return machine_memory() * percent / 100;
 }
 
-std::set<std::string> own_addresses_in(const asio::ip::network_v4& subnet) {
+std::optional<asio::ip::address> ip_of(const sockaddr* address) {
+  if (address == nullptr || (address->sa_family != AF_INET && address->sa_family != AF_INET6))
+    return std::nullopt;
+  asio::ip::tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), address,
+              address->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  return endpoint.address();
+}
+
+// Nothing if that is no subnet.
+std::optional<std::set<std::string>> own_addresses_in(const net::HostAndPort& subnet) {
+  namespace ip = asio::ip;
+  boost::system::error_code is_not_v4, is_not_v6;
+  const auto v4 = ip::make_network_v4(subnet.host, is_not_v4);
+  const auto v6 = ip::make_network_v6(subnet.host, is_not_v6);
+  if (is_not_v4 && is_not_v6) return std::nullopt;
+  const auto is_inside = [&](const ip::address& own) {
+    if (own.is_v4())
+      return !is_not_v4 &&
+             ip::network_v4(own.to_v4(), v4.prefix_length()).network() == v4.network();
+    return !is_not_v6 && !own.to_v6().is_link_local() &&
+           ip::network_v6(own.to_v6(), v6.prefix_length()).network() == v6.network();
+  };
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) throw system_error("listing this host's addresses");
   std::set<std::string> found;
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    const asio::ip::address_v4 own(
-        ntohl(reinterpret_cast<sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr));
-    if (asio::ip::network_v4(own, subnet.prefix_length()).network() == subnet.network())
-      found.insert(own.to_string());
+    if (const auto own = ip_of(each->ifa_addr); own && is_inside(*own))
+      found.insert(net::text_of({*own, subnet.port}));
   }
   freeifaddrs(first);
   return found;
@@ -100,12 +130,13 @@ std::set<std::string> own_addresses_in(const asio::ip::network_v4& subnet) {
 std::string read_own_address(const ConfigTable& root) {
   std::string given = net::read_address(root, "address");
   if (given.find('/') == std::string::npos) return given;
-  const size_t colon = given.rfind(':');
-  boost::system::error_code malformed;
-  const auto subnet = asio::ip::make_network_v4(given.substr(0, colon), malformed);
-  if (malformed) root.reject("address", "is not a subnet and a port, such as 10.0.0.0/8:7420");
-  const std::set<std::string> own = own_addresses_in(subnet);
-  if (own.size() == 1) return *own.begin() + given.substr(colon);
+  const auto found = own_addresses_in(*net::split_address(given));
+  if (!found) {
+    root.reject("address",
+                "is not a subnet and a port, such as 10.0.0.0/8:7420 or [fd00::/64]:7420");
+  }
+  const std::set<std::string>& own = *found;
+  if (own.size() == 1) return *own.begin();
   try {
     root.reject("address",
                 fmt::format("this host must have one address in that subnet, and has {}",
@@ -141,6 +172,8 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
   if (root.has("nova")) {
     host.nova = nova::read_host_settings(root.table("nova"));
     if (host.guests.libvirt_uri.empty()) root.reject("nova", "needs guests.libvirt_uri");
+    if (!root.table("guests").has("disk_directories"))
+      host.guests.disk_directories.emplace_back("/var/lib/nova/instances");
   }
   if (root.has("log")) {
     const ConfigTable log = root.table("log");
@@ -265,7 +298,7 @@ Config read_config(const Path& file) {
     config.role = read_guest_host(root);
   }
   config.address = read_own_address(root);
-  if (config.address.starts_with("0.0.0.0:")) {
+  if (config.address.starts_with("0.0.0.0:") || config.address.starts_with("[::]:")) {
     root.reject("address", "must be one that other hosts can reach");
   }
   config.data_dir = root.path("data_dir");

@@ -4,10 +4,11 @@
 #include <variant>
 
 #include "agent/domains/move_hooks.h"
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 #include "daemon/log.h"
 #include "etcd/client.h"
 #include "guest/vmm.h"
+#include "net/address.h"
 #include "net/identity.h"
 
 namespace gangway::daemon {
@@ -42,7 +43,7 @@ struct ControlHostConfig {
 
 struct Config {
   // Empty in a trial on loopback addresses, whose hosts all share one system.
-  std::string system_root() const { return address.starts_with("127.") ? "" : "/"; }
+  std::string system_root() const { return net::is_loopback(address) ? "" : "/"; }
 
   std::string name;
   std::string address;

@@ -2,8 +2,8 @@
 
 #include "api/service.h"
 #include "base/pool.h"
-#include "control/own_uplink.h"
 #include "control/requests/whereabouts.h"
+#include "control/state/own_uplink.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/removal.h"
 #include "ledger/server/election.h"
@@ -48,6 +48,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   control::OwnUplink uplink(network, coordinator.records(), host.api_address, host.members);
   api::Server server(credentials, std::bind_front(&api::Service::answer, &service),
                      std::bind_front(&control::OwnUplink::await_room, &uplink));
+  ledger_service.check_old_copy = std::bind_front(control::check_old_copy, std::ref(coordinator));
   ledger_service.locate_domain = std::bind_front(control::locate_domain, std::ref(coordinator));
 
   network.listen();

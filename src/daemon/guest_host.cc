@@ -9,9 +9,11 @@
 #include "base/pool.h"
 #include "daemon/old_notes.h"
 #include "daemon/roles.h"
+#include "dedup/holder_process.h"
 #include "guest/memory.h"
 #include "libvirt/host/host.h"
 #include "libvirt/host/start_hook.h"
+#include "libvirt/migration/left_pause.h"
 #include "libvirt/migration/notes.h"
 
 namespace gangway::daemon {
@@ -35,17 +37,26 @@ uint64_t name_processors() {
                          std::string(reinterpret_cast<const char*>(&allowed), sizeof allowed));
 }
 
+// Only the pages of domains go into a page cache.
+std::unique_ptr<dedup::CacheHolder> open_cache_holder(const GuestHostConfig& host) {
+  if (host.guests.libvirt_uri.empty()) return nullptr;
+  try {
+    return dedup::open_holder_processes(host.run_dir / "page-caches");
+  } catch (const std::exception& error) {
+    spdlog::warn("pulled pages will not outlast this daemon, and will spill to its disk early: {}",
+                 error.what());
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   favour_the_loop();
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
-  const auto limit_memory = [&](uint64_t cache_bytes) {
-    limit_queues_by(config.daemon_memory + cache_bytes);
-    network.peers().limit_memory(config.daemon_memory + cache_bytes);
-  };
-  limit_memory(0);
+  limit_queues_by(config.daemon_memory);
+  network.peers().limit_memory(config.daemon_memory);
   api::Routes routes;
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));
@@ -69,7 +80,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .nova = host.nova,
        .cpu_limiter = &cpu_limiter(),
        .cache_bytes = config.daemon_memory / 4,
-       .on_cache_borrowed = limit_memory,
+       .cache_holder = open_cache_holder(host),
        .staging_limits = {host.max_staged_bytes, config.daemon_memory - memory_for_drains(host)}});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
@@ -99,6 +110,11 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
       "{0} has no unsettled move. If it runs no domain, stop its daemon and run `gangway host "
       "forget {0} --has-left`.\n",
       config.name);
+}
+
+void stand_in_if_asked(std::span<char*> words) {
+  libvirt::end_left_pause_if_asked(words);
+  dedup::hold_cache_if_asked(words);
 }
 
 }  // namespace gangway::daemon

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/memory_limit.h"
+#include "daemon/check.h"
 #include "daemon/roles.h"
 
 #include <boost/asio/signal_set.hpp>
@@ -66,7 +67,10 @@ Task<> play_role(const Config& config, const Options& options) {
 
 void serve(const Options& options) {
   const Config config = read_config(options.config);
-  if (options.check) return fmt::print("{} is valid.\n", options.config);
+  if (options.check) {
+    check_references(options.config, config);
+    return fmt::print("{} is valid.\n", options.config);
+  }
   start_logging(config.log, config.name);
   spdlog::cfg::load_env_levels();
   raise_descriptor_limit();
@@ -81,6 +85,7 @@ void serve(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace gangway;
+  daemon::stand_in_if_asked({argv, static_cast<size_t>(argc)});
   keep_freed_memory();
   daemon::Options options;
   CLI::App app("Gangway's daemon: a guest host or a control host, as its configuration says.",

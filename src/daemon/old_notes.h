@@ -1,4 +1,4 @@
-// A host's part of the upgrade from protocols 5 and 6: see control/old_domains.h.
+// A host's part of the upgrade from protocols 5 and 6: see control/recover/old_domains.h.
 #pragma once
 
 #include "agent/domains/move_files.h"

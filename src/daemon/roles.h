@@ -15,5 +15,8 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon);
 // Ends the process: see etcd::Removal.
 Task<> remove_from_store(const Config& config, const ControlHostConfig& host, std::string name);
+// Ends the process, if it has been started only to resume a guest, or to hold a page cache, for a
+// daemon that has died.
+void stand_in_if_asked(std::span<char*> words);
 
 }  // namespace gangway::daemon

@@ -11,7 +11,7 @@ namespace gangway::dedup {
 namespace {
 
 struct Record {
-  enum Kind : uint32_t { kArrived = 1, kKept = 2, kSynced = 3 } kind;
+  enum Kind : uint32_t { kArrived = 1, kKept = 2, kSynced = 3, kChunks = 4 } kind;
   uint32_t pages;
   uint64_t batch;
   uint64_t wire_bytes;
@@ -32,6 +32,15 @@ void append(const File& file, Record record, std::span<const page::Hashes> hashe
   }
 }
 
+Record new_record(Record::Kind kind, const std::string& gang, std::string_view isolated_tenant,
+                  size_t wire_bytes) {
+  return {.kind = kind,
+          .batch = random_id(),
+          .wire_bytes = wire_bytes,
+          .gang = page::hash_text(gang),
+          .tenant = isolated_tenant.empty() ? 0 : page::hash_text(isolated_tenant)};
+}
+
 }  // namespace
 
 ArrivalsLog::ArrivalsLog(const Path& path) {
@@ -48,17 +57,18 @@ replication::DurabilityCallbacks ArrivalsLog::note(const std::string& gang,
                                                    std::string_view isolated_tenant,
                                                    const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
-  Record record{.kind = Record::kArrived,
-                .batch = random_id(),
-                .wire_bytes = wire_bytes,
-                .gang = page::hash_text(gang),
-                .tenant = isolated_tenant.empty() ? 0 : page::hash_text(isolated_tenant)};
+  Record record = new_record(Record::kArrived, gang, isolated_tenant, wire_bytes);
   append(file_, record, pages.hashes);
   const auto callback = [&](Record::Kind kind) {
     record.kind = kind;
     return [this, record] { append(file_, record, {}); };
   };
   return {.replicated = callback(Record::kKept), .synced = callback(Record::kSynced)};
+}
+
+void ArrivalsLog::note_chunks(const std::string& gang, std::string_view isolated_tenant,
+                              std::span<const page::Hashes> chunks, size_t wire_bytes) {
+  if (file_) append(file_, new_record(Record::kChunks, gang, isolated_tenant, wire_bytes), chunks);
 }
 
 }  // namespace gangway::dedup

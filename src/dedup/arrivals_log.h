@@ -15,6 +15,9 @@ class ArrivalsLog {
   // Logs a batch. The callbacks that it returns log when the batch is replicated and synced.
   replication::DurabilityCallbacks note(const std::string& gang, std::string_view isolated_tenant,
                                         const VerifiedPages& pages, size_t wire_bytes);
+  // Logs what has crossed for a local file, with the chunks that this host had claimed.
+  void note_chunks(const std::string& gang, std::string_view isolated_tenant,
+                   std::span<const page::Hashes> chunks, size_t wire_bytes);
 
  private:
   File file_;

@@ -6,6 +6,8 @@
 #include <numeric>
 
 #include "base/memory_limit.h"
+#include "dedup/tenant_secrets.h"
+#include "ledger/rules/proofs.h"
 #include "page/compression.h"
 
 namespace gangway::dedup {
@@ -21,6 +23,9 @@ constexpr Duration kMaxWaitForStaged = 30s;
 // go plain until replies wait this long for the link.
 constexpr Duration kMaxQueueDelay = 20ms;
 constexpr size_t kMaxUnsent = 64 * kMiB;  // to one neighbour
+// Stands for the guests whose pages an earlier daemon has left in the page cache. Nothing says
+// which move brought them, so any withdrawal of a move to this host is theirs too.
+constexpr ResidentId kEarlierDaemon = std::numeric_limits<ResidentId>::max();
 
 }  // namespace
 
@@ -34,9 +39,11 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
       arrivals_log_(arrivals_log),
       staging_disk_(staging_disk),
       cache_(std::make_shared<PageCache>(
-          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {}
+          cache_budget, gang_.id(), [this] { return writer()->start_unsynced(vault_, gang_); })) {}
 
 Task<> DedupSession::start(Residents residents) {
+  if (const auto error = co_await try_await(open_cache()))
+    spdlog::warn("opening the page cache: {} (drain={})", error->what(), gang_.id());
   if (gang_.dedup() == proto::Gang::OFF) co_return;
   // Any host of the rack can test a guess against the index, so an isolated guest lends nothing.
   for (const auto& memory : residents) {
@@ -53,6 +60,27 @@ Task<> DedupSession::start(Residents residents) {
     co_await loaded_.until([&] { return !loading_; }, now() + most);
   }
   if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
+}
+
+Task<> DedupSession::open_cache() {
+  constexpr Duration kMaxWaitForKey = 5s;
+  // The rack's index waits meanwhile.
+  const auto unlock = [&]() -> Task<> {
+    const Time end = now() + kMaxWaitForKey;
+    while (const auto error =
+               co_await try_await(replication::unlock(vault_, member_.ledger(), gang_.id()))) {
+      if (now() >= end) throw Error(*error);
+      co_await peers_.back_off();
+    }
+  };
+  co_await cache_->open(
+      unlock, [&](vault::Extent frame, const vault::Frame::Label& label) -> Task<> {
+        if (label.kind == vault::Kind::kRecord) {
+          note_record(co_await cache_->unpack(frame, Priority::kNormal));
+        } else if (is_sharing()) {
+          co_await store_.in_memory().add(kEarlierDaemon, {{label.fingerprints, {}, frame}});
+        }
+      });
 }
 
 Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
@@ -94,8 +122,8 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   loaded_.notify();
 }
 
-Task<> DedupSession::logs_loaded() {
-  co_await loaded_.until([&] { return !loading_; });
+Task<> DedupSession::logs_loaded(Time deadline) {
+  co_await loaded_.until([&] { return !loading_; }, deadline);
 }
 
 void DedupSession::stop() {
@@ -108,7 +136,34 @@ void DedupSession::stop() {
 
 page::Fingerprinter DedupSession::fingerprinter(std::string_view isolated_tenant,
                                                 uint32_t attempt) const {
-  return {gang_.secret(), gang_.fingerprint_bytes(), isolated_tenant, attempt};
+  return fingerprinter_of(gang_, isolated_tenant, attempt);
+}
+
+// The ledger stops telling a secret when the tenant's moves have ended, but their pages stay here.
+void DedupSession::note_terms(const proto::Gang& terms) {
+  if (gang_.is_staging() && !terms.is_staging()) {
+    proto::Gang staging = std::exchange(gang_, terms);
+    gang_.mutable_tenant_secrets()->swap(*staging.mutable_tenant_secrets());
+  }
+  for (const auto& [tenant, secret] : terms.tenant_secrets())
+    (*gang_.mutable_tenant_secrets())[tenant] = secret;
+}
+
+std::string DedupSession::record_of_secret(std::string_view isolated_tenant) const {
+  const auto secret = gang_.tenant_secrets().find(std::string(isolated_tenant));
+  if (secret == gang_.tenant_secrets().end()) return "";
+  proto::CoreTransfers record;
+  record.mutable_tenant_secrets()->insert(*secret);
+  return record.SerializeAsString();
+}
+
+void DedupSession::withdraw(const proto::Gang::Withdrawal& withdrawal) {
+  const auto may_hold_its_pages = [gang = gang_.id(), host = withdrawal.destination()](auto log) {
+    return ledger::is_log_of(log, gang, host);
+  };
+  if (withdrawal.destination() == host() && !std::exchange(has_withdrawn_own_move_, true))
+    store_.note_move(MoveId{withdrawal.move()}, kEarlierDaemon);
+  store_.withdraw(MoveId{withdrawal.move()}, may_hold_its_pages);
 }
 
 IndexServer& DedupSession::server() {
@@ -152,9 +207,17 @@ RecordWriter& DedupSession::records() {
 }
 
 Task<> DedupSession::read_record(std::shared_ptr<vault::Log> log, vault::Extent extent) {
-  const vault::Frame::Contents record = co_await log->unpack(extent, Priority::kNormal);
-  for (CoreTransfer& each : RecordWriter::read(record))
-    store_.core_transfers().add(std::move(each));
+  note_record(co_await log->unpack(extent, Priority::kNormal));
+}
+
+void DedupSession::note_record(const vault::Frame::Contents& contents) {
+  constexpr size_t kMaxSecrets = 1024;  // a hostile neighbour must not slow every fetch down
+  RecordWriter::Record record = RecordWriter::read(contents);
+  for (CoreTransfer& each : record.transfers) store_.core_transfers().add(std::move(each));
+  for (const auto& [tenant, secret] : record.tenant_secrets) {
+    if (gang_.tenant_secrets().size() < kMaxSecrets)
+      gang_.mutable_tenant_secrets()->insert({tenant, secret});  // the ledger's word stands
+  }
 }
 
 const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) const {
@@ -175,6 +238,7 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
     if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
     if (reply.stored_size() + reply.resident_size() >= kFingerprintsInReply) break;
     store_.list(shard, reply);
+    if (list_chunks) list_chunks(shard, reply);
     covered[shard] = true;
     reply.set_shards(reply.shards() + 1);
   }
@@ -210,6 +274,8 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   const std::span<const page::Fingerprint> fingerprints(request.fingerprints().data(),
                                                         request.fingerprints_size());
   net::WithPayload<proto::Fetched> reply;
+  const auto fingerprinter = find_fingerprinter(gang_, request.seed());
+  if (!fingerprinter) co_return reply;  // it has no page of that tenant
   IndexList wanted(fingerprints.size());
   std::iota(wanted.begin(), wanted.end(), 0);
   if (request.only_ask()) {
@@ -225,23 +291,28 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   if (!request.urgent()) room = co_await wait_for_room(connection, wanted.size() * kPageSize);
   const Semaphore::Permit pass = co_await (request.urgent() ? serving_urgent_ : serving_).acquire();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
-  const auto fingerprinter =
-      page::Fingerprinter::with_seed(request.seed(), gang_.fingerprint_bytes());
   bool damaged = false;
   std::vector<VerifiedPages> found =
-      co_await store_.read(fingerprints, wanted, fingerprinter, priority, damaged);
+      co_await store_.read(fingerprints, wanted, *fingerprinter, priority, damaged);
   reply.body.set_damaged(damaged);
-  reply.body.set_lost_staged(store_.staged().has_lost_some() || store_.staged().dropped() > 0);
+  reply.body.set_lost_staged(store_.staged().has_lost_some() || store_.staged().dropped() > 0 ||
+                             store_.has_withdrawn_some());
   const std::span<const page::Proof> proofs(request.proofs().data(), request.proofs_size());
-  const page::Prover prover(fingerprinter, request.source(), caller);
+  const page::Prover prover(*fingerprinter, request.source(), caller);
   for (VerifiedPages& pages : found) {
     for (const uint32_t i : pages.remove_unproven(proofs, prover)) reply.body.add_unproven(i);
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
   }
   const bool is_link_short = connection.queue_delay() > kMaxQueueDelay ||
                              peers_.has_slow_link(caller) || peers_.has_slow_link(host());
-  const page::Effort effort =
-      request.compress() || is_link_short ? page::Effort::kQuick : page::Effort::kNone;
+  // The cheapest codec saves more in TLS and TCP than it costs, if the pages repay a job of their
+  // own.
+  constexpr size_t kLeastPacked = 64;
+  const bool is_bulk =
+      !request.urgent() && std::cmp_greater_equal(reply.body.which_size(), kLeastPacked);
+  const page::Effort effort = request.compress() || is_link_short ? page::Effort::kQuick
+                              : is_bulk                           ? page::Effort::kLeast
+                                                                  : page::Effort::kNone;
   if (effort == page::Effort::kNone && found.size() == 1) {
     reply.payload = found[0].bytes;
     co_return reply;

@@ -12,23 +12,30 @@
 
 namespace gangway::dedup {
 
+constexpr size_t kMaxPagesInFetch = 1024;  // an urgent one has a frame at most
+
 // A destination host's state for one gang: the pages that it has, the pages that it is getting, its
 // log, and its shards of the index. Loop only.
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
                ArrivalsLog& arrivals_log, CacheBudget& cache_budget, StagingDisk& staging_disk);
-  // Lists the pages of the resident guests, and of the logs that an earlier daemon left for this
-  // gang. Large logs go on loading after it has returned.
+  // Lists the pages of the resident guests, and of the page cache and the logs that an earlier
+  // daemon left for this gang. Large logs go on loading after it has returned.
   Task<> start(Residents residents);
-  Task<> logs_loaded();
+  Task<> logs_loaded(Time deadline = Time::max());
   void stop();
   bool stopped() const { return stopped_; }
 
   const proto::Gang& gang() const { return gang_; }
-  void note_adoption(const proto::Gang& gang) { gang_ = gang; }  // of its staging, by a drain
+  // From the ledger: the secrets of more tenants, or the adoption of its staging by a drain.
+  void note_terms(const proto::Gang& terms);
+  void withdraw(const proto::Gang::Withdrawal& withdrawal);  // it may be repeated
   bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
   page::Fingerprinter fingerprinter(std::string_view isolated_tenant, uint32_t attempt) const;
+  // For a log that holds that tenant's pages: the contents of a frame of Kind::kRecord. Empty if
+  // the tenant is not isolated.
+  std::string record_of_secret(std::string_view isolated_tenant) const;
   RackPeers& peers() { return peers_; }
   const std::string& host() const { return member_.name(); }
   const std::string& rack() const { return member_.rack(); }
@@ -57,6 +64,9 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   // Takes in a frame of Kind::kRecord that another daemon wrote. Throws as Log::unpack() does.
   Task<> read_record(std::shared_ptr<vault::Log> log, vault::Extent extent);
 
+  // Optional. Adds the chunks of local files that this host has, for a shard that is rebuilt.
+  std::function<void(size_t shard, proto::ShardContents&)> list_chunks;
+
   // Neighbours' calls.
   proto::ShardContents list_shards(const proto::ListShards& request);
   Task<net::WithPayload<proto::Fetched>> fetch(
@@ -71,6 +81,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   };
 
   Task<std::shared_ptr<void>> wait_for_room(const net::Connection& connection, size_t bytes);
+  Task<> open_cache();
+  void note_record(const vault::Frame::Contents& contents);
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);
 
   proto::Gang gang_;
@@ -81,11 +93,13 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   StagingDisk& staging_disk_;
   bool stopped_ = false;
   bool loading_ = false;
+  bool has_withdrawn_own_move_ = false;
   CondVar loaded_;
   const std::shared_ptr<PageCache> cache_;
   LocalPageStore store_{cache_.get()};
   page::FingerprintPredictor fingerprint_predictor_;
-  IndexClient client_{peers_, gang_.id()};
+  IndexClient client_{peers_, gang_.id(),
+                      [this](const proto::Claim& claim) { return server().claim(claim, host()); }};
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<replication::Writer> writer_;
   std::shared_ptr<RecordWriter> records_;

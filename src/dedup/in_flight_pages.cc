@@ -45,7 +45,9 @@ void InFlightPages::Reservation::set_stage(const IndexList& held, Stage stage) {
 }
 
 void InFlightPages::Reservation::release(const IndexList& which) {
-  for (const uint32_t index : which) all_.prefetch(fingerprints_[index]);
+  for (const uint32_t index : which) {
+    if (holds(index)) all_.prefetch(fingerprints_[index]);
+  }
   for (const uint32_t index : which) remove(index);
   holder_->changed.notify();
 }

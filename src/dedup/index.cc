@@ -1,7 +1,5 @@
 #include "dedup/index.h"
 
-#include <numeric>
-
 namespace gangway::dedup {
 
 // Rendezvous hashing with bounded loads.
@@ -24,29 +22,42 @@ std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
   return owners;
 }
 
-std::optional<Index::Entry> Index::claim(page::Fingerprint fingerprint, Host claimant,
-                                         std::optional<Entry> failed) {
-  Entry& entry = entries_[fingerprint];
-  if (entry.holder != 0 && entry != failed) return entry;
-  arrivals_[shard_of(fingerprint)] += entry.holder == 0;
-  entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
-  return std::nullopt;
+std::vector<std::optional<Index::Entry>> Index::claim(
+    std::span<const page::Fingerprint> fingerprints, Host claimant, std::span<const Entry> failed) {
+  std::vector<std::optional<Entry>> answers(fingerprints.size());
+  entries_.visit(fingerprints, [&](size_t k, Table::Shard& shard) {
+    Entry& entry = shard[fingerprints[k]];
+    if (entry.holder != 0 && (failed.empty() || entry != failed[k])) {
+      answers[k] = entry;
+      return;
+    }
+    arrivals_[shard_of(fingerprints[k])] += entry.holder == 0;
+    entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
+  });
+  return answers;
 }
 
-void Index::announce(page::Fingerprint fingerprint, Host holder, bool stored) {
-  Entry& entry = entries_[fingerprint];
-  arrivals_[shard_of(fingerprint)] += entry.holder == 0 && stored;
-  if (entry.holder == 0 || stored) entry.holder = holder;
+void Index::announce(std::span<const page::Fingerprint> fingerprints, Host holder, bool stored) {
+  entries_.visit(fingerprints, [&](size_t k, Table::Shard& shard) {
+    Entry& entry = shard[fingerprints[k]];
+    if (entry.holder == 0 && stored) ++arrivals_[shard_of(fingerprints[k])];
+    if (entry.holder == 0 || stored) entry.holder = holder;
+  });
 }
 
 void Index::drop(size_t shard) {
-  ByFingerprint<Entry>::Shard().swap(entries_.shard(shard));
-  arrivals_[shard] = 0;
+  entries_.visit_shard(shard, [&](Table::Shard& entries) {
+    Table::Shard().swap(entries);
+    arrivals_[shard] = 0;
+  });
 }
 
-uint64_t Index::memory_of_arrivals() const {
+uint64_t Index::memory_of_arrivals() {
   constexpr uint64_t kMemoryOfEntry = 44;  // in a table that has just doubled
-  return kMemoryOfEntry * std::reduce(arrivals_.begin(), arrivals_.end(), uint64_t{0});
+  uint64_t entries = 0;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    entries_.visit_shard(shard, [&](const Table::Shard&) { entries += arrivals_[shard]; });
+  return kMemoryOfEntry * entries;
 }
 
 }  // namespace gangway::dedup

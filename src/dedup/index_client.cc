@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "proto/dedup.pb.h"
-
 namespace gangway::dedup {
 namespace {
 
@@ -125,7 +123,11 @@ void IndexClient::split(Round& round) {
 }
 
 Task<> IndexClient::ask(Part& part, Round& round) {
-  part.reply = (co_await peers_.call<proto::Answers>(part.server, part.request)).body;
+  if (own_server_ && part.server == peers_.own_name()) {
+    part.reply = co_await peers_.call_here(own_server_(part.request));
+  } else {
+    part.reply = (co_await peers_.call<proto::Answers>(part.server, part.request)).body;
+  }
   const auto is_valid = [&](uint32_t answer) {
     return answer == 0 || std::cmp_less((answer >> 16) - 1, part.reply.holders_size());
   };

@@ -2,6 +2,7 @@
 
 #include "base/pool.h"
 #include "dedup/rack_peers.h"
+#include "proto/dedup.pb.h"
 
 namespace gangway::dedup {
 
@@ -26,7 +27,10 @@ struct HolderMiss {
 // claim goes alone and at once. A server that is late holds up only its own part of a round.
 class IndexClient {
  public:
-  IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
+  using OwnServer = std::function<Task<proto::Answers>(const proto::Claim&)>;
+  // Without `own_server` it calls this host as it does any other.
+  IndexClient(RackPeers& peers, std::string gang, OwnServer own_server = nullptr)
+      : peers_(peers), gang_(std::move(gang)), own_server_(std::move(own_server)) {}
 
   // Is given answers from the current view. It must record at once which pages this host is to
   // pull, so that a new server learns of them when it rebuilds a shard. It must not throw.
@@ -48,6 +52,7 @@ class IndexClient {
 
   RackPeers& peers_;
   const std::string gang_;
+  const OwnServer own_server_;
   Semaphore in_flight_{2};
   std::shared_ptr<Round> forming_;  // takes more fingerprints while it waits at the semaphore
 };

@@ -4,12 +4,18 @@
 
 #include <algorithm>
 
+#include "base/workers.h"
+
 namespace gangway::dedup {
 namespace {
 
 // The delay between two replies that no claim waits for. Each reply keeps both hosts' loops busy
 // for some tens of milliseconds.
 constexpr Duration kDelayInCatchUp = 500ms;
+
+std::span<const page::Fingerprint> span_of(const google::protobuf::RepeatedField<uint64_t>& list) {
+  return {list.data(), static_cast<size_t>(list.size())};
+}
 
 }  // namespace
 
@@ -27,24 +33,33 @@ Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::
   const auto agreed = [&] { return peers_.view().id() == request.view(); };
   co_await peers_.agree_on(request.view());
   co_await ready_.until([&] { return ready_view_ == request.view() || !agreed() || stopped_; });
-  if (!agreed() || stopped_) throw Error(Error::kConflict, "the rack's hosts have changed");
+  const auto check_view = [&] {
+    if (!agreed() || stopped_) throw Error(Error::kConflict, "the rack's hosts have changed");
+  };
+  check_view();
 
   const Index::Host asker = number_of(claimant);
-  const bool again = request.generations_size() == request.fingerprints_size();
-  const Index::Host failed_holder =
-      1 + std::ranges::find(hosts_, request.failed_holder()) - hosts_.begin();
+  std::vector<Index::Entry> failed;
+  if (request.generations_size() == request.fingerprints_size()) {
+    const Index::Host holder =
+        1 + std::ranges::find(hosts_, request.failed_holder()) - hosts_.begin();
+    for (const uint32_t generation : request.generations())
+      failed.push_back({holder, static_cast<uint16_t>(generation)});
+  }
   for (const page::Fingerprint fingerprint : request.fingerprints()) {
     if (!filled_[shard_of(fingerprint)])
       throw Error(Error::kInvalid, "that shard is another server's");
-    index_.prefetch(fingerprint);
   }
+  std::vector<std::optional<Index::Entry>> entries;
+  co_await on_a_worker(request.fingerprints_size(), [&] {
+    entries = index_.claim(span_of(request.fingerprints()), asker, failed);
+  });
+  check_view();  // or the worker may have searched a shard that was dropped meanwhile
+
   proto::Answers reply;
   reply.mutable_answers()->Reserve(request.fingerprints_size());
   std::vector<uint32_t> listed_as(hosts_.size() + 1);
-  for (int i = 0; i < request.fingerprints_size(); ++i) {
-    std::optional<Index::Entry> failed;
-    if (again) failed = {failed_holder, static_cast<uint16_t>(request.generations(i))};
-    const std::optional<Index::Entry> entry = index_.claim(request.fingerprints(i), asker, failed);
+  for (const std::optional<Index::Entry>& entry : entries) {
     if (entry && listed_as[entry->holder] == 0) {
       reply.add_holders(hosts_[entry->holder - 1]);
       listed_as[entry->holder] = reply.holders_size();
@@ -138,12 +153,20 @@ Task<> IndexServer::collect(proto::RackView::Host host, uint64_t view, std::vect
     request.mutable_shards()->Assign(shards.begin() + done, shards.end());
     const auto reply = (co_await peers_.call<proto::ShardContents>(host.name(), request)).body;
     if (reply.loading()) collected_.erase(host.incarnation());
-    for (const page::Fingerprint fingerprint : reply.stored())
-      index_.announce(fingerprint, holder, true);
-    for (const page::Fingerprint fingerprint : reply.resident())
-      index_.announce(fingerprint, holder, false);
+    co_await announce(span_of(reply.stored()), holder, /*stored=*/true);
+    co_await announce(span_of(reply.resident()), holder, /*stored=*/false);
     done += std::max(reply.shards(), 1U);
     if (delay > 0s && done < shards.size()) co_await sleep(delay);
+  }
+}
+
+// In short jobs, since claims and sockets wait for the same workers.
+Task<> IndexServer::announce(std::span<const page::Fingerprint> fingerprints, Index::Host holder,
+                             bool stored) {
+  constexpr size_t kInJob = 2048;
+  for (size_t at = 0; at < fingerprints.size(); at += kInJob) {
+    const auto some = fingerprints.subspan(at, std::min(kInJob, fingerprints.size() - at));
+    co_await on_a_worker(some.size(), [&] { index_.announce(some, holder, stored); });
   }
 }
 

@@ -16,7 +16,7 @@ class IndexServer : public std::enable_shared_from_this<IndexServer> {
   IndexServer(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
   void start();
   void stop();
-  const Index& index() const { return index_; }
+  Index& index() { return index_; }
 
   Task<proto::Answers> claim(const proto::Claim& request, const std::string& claimant);
 
@@ -26,6 +26,7 @@ class IndexServer : public std::enable_shared_from_this<IndexServer> {
   std::vector<uint32_t> filled_shards() const;
   Task<> collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
                  Duration delay = {});
+  Task<> announce(std::span<const page::Fingerprint> fingerprints, Index::Host holder, bool stored);
   Task<> catch_up_with(proto::RackView::Host host, uint64_t view);
   Index::Host number_of(const std::string& host);
 

@@ -6,6 +6,13 @@
 #include <map>
 
 namespace gangway::dedup {
+namespace {
+
+size_t position_of(uint32_t index, const IndexList& ascending) {
+  return std::ranges::lower_bound(ascending, index) - ascending.begin();
+}
+
+}  // namespace
 
 struct LocalPageStore::Reading {
   std::span<const page::Fingerprint> fingerprints;
@@ -17,10 +24,12 @@ struct LocalPageStore::Reading {
 
   // Returns those of `tried` that are not among the pages.
   IndexList keep(VerifiedPages pages, const IndexList& tried) {
-    IndexList good = pages.which;
-    std::ranges::sort(good);
     IndexList missed;
-    std::ranges::set_difference(tried, good, std::back_inserter(missed));
+    if (pages.size() < tried.size()) {
+      IndexList good = pages.which;
+      std::ranges::sort(good);
+      std::ranges::set_difference(tried, good, std::back_inserter(missed));
+    }
     unresolved.insert(unresolved.end(), missed.begin(), missed.end());
     if (pages.size() > 0) found.push_back(std::move(pages));
     return missed;
@@ -29,20 +38,7 @@ struct LocalPageStore::Reading {
 
 Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory,
                                     page::Fingerprinter fingerprinter) {
-  const ResidentId resident = add_resident(memory);
-  has_resident_pages_ = true;
-  co_await memory->visit_hashes([&](const page::DigestTable& table, const page::PageSet& stale) {
-    // Each thread fills its own shards.
-    return compute().for_slices(kShards, kShards / 4, [&](size_t first_shard, size_t end_shard) {
-      for (PageNumber page = 0; page < table.size(); ++page) {
-        const page::Digest& digest = table.digest(page);
-        if (digest.is_zero() || stale[page]) continue;
-        const page::Fingerprint fingerprint = fingerprinter(digest);
-        if (shard_of(fingerprint) >= first_shard && shard_of(fingerprint) < end_shard)
-          resident_pages_[fingerprint].ref = {resident, page};
-      }
-    });
-  });
+  co_await in_memory_.add_guest(*memory, add_resident(memory), fingerprinter);
 }
 
 ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) {
@@ -79,21 +75,31 @@ void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Ex
   if (label.origin != vault::Origin::kRack)
     core_transfers_.add({CoreTransfer::id_of(log->id(), extent), label.origin, fingerprints});
   if (label.fingerprints.empty()) return;
+  if (std::ranges::any_of(withdrawn_, [&](const auto& each) { return each.second(log->id()); })) {
+    has_withdrawn_some_ = true;
+    return;
+  }
   const auto known = std::ranges::find_if(
       other_logs_, [&](const LogIndex& other) { return &other.log() == log.get(); });
   (known != other_logs_.end() ? *known : other_logs_.emplace_back(log))
       .add(extent, label.kind, fingerprints);
 }
 
-void LocalPageStore::add_arrived(std::span<const page::Fingerprint> fingerprints,
-                                 ResidentId resident, std::span<const PageNumber> pages,
-                                 std::optional<vault::Extent> cached) {
-  has_resident_pages_ = true;
-  for (const page::Fingerprint fingerprint : fingerprints) resident_pages_.prefetch(fingerprint);
-  for (size_t k = 0; k < pages.size(); ++k) {
-    InMemory& known = resident_pages_[fingerprints[k]];
-    if (cached) known.cached = vault::Location::in(*cached, k);
-    if (cached || known.ref.resident == 0) known.ref = {resident, pages[k]};
+void LocalPageStore::note_move(MoveId move, ResidentId resident) {
+  residents_of_moves_.emplace(move, resident);
+  if (withdrawn_.contains(move)) in_memory_.withdraw(resident);
+}
+
+void LocalPageStore::withdraw(MoveId move, std::function<bool(vault::LogId)> may_hold_its_pages) {
+  if (!withdrawn_.try_emplace(move, may_hold_its_pages).second) return;
+  for (LogIndex& other : other_logs_) {
+    if (!may_hold_its_pages(other.log().id())) continue;
+    other.erase_all();
+    has_withdrawn_some_ = true;
+  }
+  for (auto [arrival, end] = residents_of_moves_.equal_range(move); arrival != end; ++arrival) {
+    in_memory_.withdraw(arrival->second);
+    has_withdrawn_some_ = true;
   }
 }
 
@@ -107,14 +113,11 @@ void LocalPageStore::note_placed(page::Fingerprint fingerprint, ResidentId resid
 
 void LocalPageStore::prefetch(page::Fingerprint fingerprint) const {
   if (own_log_) own_log_->prefetch(fingerprint);
-  if (has_resident_pages_) resident_pages_.prefetch(fingerprint);
   staged_.prefetch(fingerprint);
 }
 
-LocalPageStore::Found LocalPageStore::find(page::Fingerprint fingerprint) {
-  if (own_entry(fingerprint) || staged_.find(fingerprint)) return {true};
-  const InMemory* known = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
-  return {.is_fast = known != nullptr && (known->ref.resident != 0 || known->cached)};
+bool LocalPageStore::has_staged_or_in_own_log(page::Fingerprint fingerprint) const {
+  return own_entry(fingerprint) || staged_.find(fingerprint);
 }
 
 LocalPageStore::Stored LocalPageStore::find_stored(page::Fingerprint fingerprint,
@@ -152,18 +155,12 @@ LocalPageStore::Own* LocalPageStore::find_own(page::Fingerprint fingerprint) {
   return entry ? &own_[entry->frame][entry->slot] : nullptr;
 }
 
-LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Fingerprint fingerprint) {
-  if (Own* own = find_own(fingerprint); own != nullptr && own->ref.resident != 0) return &own->ref;
-  InMemory* known = resident_pages_.find(fingerprint);
-  return known != nullptr && known->ref.resident != 0 ? &known->ref : nullptr;
-}
-
-std::pair<LogIndex*, vault::Location> LocalPageStore::find_in_logs(page::Fingerprint fingerprint) {
+std::pair<LogIndex*, vault::Location> LocalPageStore::find_in_logs(page::Fingerprint fingerprint,
+                                                                   vault::Location cached) {
   if (const auto entry = own_entry(fingerprint)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
-  if (const InMemory* known = resident_pages_.find(fingerprint); known != nullptr && known->cached)
-    return {nullptr, known->cached};
+  if (cached) return {nullptr, cached};
   for (LogIndex& other : other_logs_) {
     if (const auto entry = other.find(fingerprint)) return {&other, other.location(*entry)};
   }
@@ -176,30 +173,40 @@ Task<std::vector<VerifiedPages>> LocalPageStore::read(
   // Each pass tries the best remaining source of every page, and forgets the sources that fail.
   Reading reading{fingerprints, fingerprinter, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
-    std::ranges::sort(reading.unresolved);
-    IndexList in_memory;
+    if (!std::ranges::is_sorted(reading.unresolved)) std::ranges::sort(reading.unresolved);
+    const IndexList wanted = std::exchange(reading.unresolved, {});
+    const std::vector<page::Fingerprint> names = select(fingerprints, wanted);
+    const std::vector<MemoryIndex::Entry> known = co_await in_memory_.find(names);
+    IndexList in_guests;
+    std::vector<ResidentPage> places;
     IndexList staged;
     std::map<LogIndex*, std::pair<IndexList, Locations>> in_logs;
-    for (const uint32_t i : std::exchange(reading.unresolved, {})) {
-      if (find_resident(fingerprints[i]) != nullptr) {
-        in_memory.push_back(i);
+    for (size_t k = 0; k < wanted.size(); ++k) {
+      const uint32_t i = wanted[k];
+      const Own* own = find_own(fingerprints[i]);
+      if (const ResidentPage place = own != nullptr && own->ref ? own->ref : known[k].in_guest) {
+        in_guests.push_back(i);
+        places.push_back(place);
       } else if (!own_entry(fingerprints[i]) && staged_.find(fingerprints[i])) {
         staged.push_back(i);
-      } else if (const auto [log, location] = find_in_logs(fingerprints[i]); location) {
+      } else if (const auto [log, location] = find_in_logs(fingerprints[i], known[k].cached);
+                 location) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }
     }
-    if (!in_memory.empty()) co_await read_resident(reading, std::move(in_memory));
+    if (!in_guests.empty())
+      co_await read_resident(reading, std::move(in_guests), std::move(places));
     if (!staged.empty()) co_await read_staged(reading, std::move(staged));
-    for (const auto& [log, wanted] : in_logs) {
-      co_await read_stored(reading, log, wanted.first, wanted.second);
+    for (const auto& [log, pages] : in_logs) {
+      co_await read_stored(reading, log, pages.first, pages.second);
     }
   }
   co_return std::move(reading.found);
 }
 
-Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
+Task<> LocalPageStore::read_resident(Reading& reading, IndexList which,
+                                     std::vector<ResidentPage> places) {
   struct Batch {
     std::shared_ptr<ResidentMemory> memory;
     std::shared_ptr<const void> pin;
@@ -207,13 +214,13 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
     IndexList which;
   };
   std::map<ResidentId, Batch> batches;
-  for (const uint32_t i : which) {
-    const ResidentPageRef ref = *find_resident(reading.fingerprints[i]);
+  for (size_t k = 0; k < which.size(); ++k) {
+    const ResidentPage ref = places[k];
     Batch& batch = batches[ref.resident];
     if (!batch.memory) batch = {residents_[ref.resident - 1], residents_[ref.resident - 1]->pin()};
     if (!batch.pin) continue;
     batch.pages.push_back(ref.page);
-    batch.which.push_back(i);
+    batch.which.push_back(which[k]);
   }
   std::vector<uint64_t> stored_tags;
   IndexList copied;
@@ -234,10 +241,17 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
     return VerifiedPages::verify(bytes, copied, reading.fingerprints, reading.fingerprinter,
                                  stored_tags);
   };
-  for (const uint32_t i :
-       reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
-    if (ResidentPageRef* ref = find_resident(reading.fingerprints[i])) *ref = {};
+  const IndexList missed =
+      reading.keep(co_await compute().run(copy_and_hash, reading.priority), which);
+  std::vector<MemoryIndex::Entry> wrong;
+  for (const uint32_t i : missed) {
+    const ResidentPage place = places[position_of(i, which)];
+    wrong.push_back({.in_guest = place});
+    Own* own = find_own(reading.fingerprints[i]);
+    if (own != nullptr && own->ref == place) own->ref = {};
   }
+  const std::vector<page::Fingerprint> names = select(reading.fingerprints, missed);
+  co_await in_memory_.forget(names, wrong);
 }
 
 Task<> LocalPageStore::read_staged(Reading& reading, IndexList which) {
@@ -266,27 +280,25 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex* stored, IndexList
         return VerifiedPages::verify(bytes, which, reading.fingerprints, reading.fingerprinter);
       },
       reading.priority);
-  for (const uint32_t i : reading.keep(std::move(pages), which)) {
+  const IndexList missed = reading.keep(std::move(pages), which);
+  reading.damaged |= !missed.empty();
+  std::vector<MemoryIndex::Entry> wrong;
+  for (const uint32_t i : missed) {
     if (stored != nullptr) {
       stored->erase(reading.fingerprints[i]);
     } else {
-      resident_pages_[reading.fingerprints[i]].cached = {};
+      wrong.push_back({.cached = locations[position_of(i, which)]});
     }
-    reading.damaged = true;
   }
+  const std::vector<page::Fingerprint> names = select(reading.fingerprints, missed);
+  if (stored == nullptr) co_await in_memory_.forget(names, wrong);
 }
 
 void LocalPageStore::list(size_t shard, proto::ShardContents& into) {
   if (own_log_) own_log_->list(shard, into);
   for (const LogIndex& other : other_logs_) other.list(shard, into);
   staged_.list(shard, into);
-  for (const auto& [fingerprint, known] : resident_pages_.shard(shard)) {
-    if (known.cached) {
-      into.add_stored(fingerprint);
-    } else if (known.ref.resident != 0) {
-      into.add_resident(fingerprint);
-    }
-  }
+  in_memory_.list(shard, into);
 }
 
 }  // namespace gangway::dedup

@@ -4,7 +4,9 @@
 
 #include <map>
 
+#include "base/ids.h"
 #include "dedup/log_index.h"
+#include "dedup/memory_index.h"
 #include "dedup/page_cache.h"
 #include "dedup/resident_memory.h"
 #include "dedup/staged_pages.h"
@@ -36,15 +38,16 @@ class LocalPageStore {
   // The same for a frame of any other log.
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
-  // The same for pages of a guest that has no image. They may be a frame of the page cache.
-  void add_arrived(std::span<const page::Fingerprint> fingerprints, ResidentId resident,
-                   std::span<const PageNumber> pages, std::optional<vault::Extent> cached);
+  // The pages of running guests, and of arriving ones that have no image.
+  MemoryIndex& in_memory() { return in_memory_; }
+  void note_move(MoveId move, ResidentId resident);  // whose pages are added to that
+  // Stops supplying what that move has brought, or will. Nothing says whose pages another log has,
+  // so it also stops reading each log that `may_hold_its_pages`. It may be repeated.
+  void withdraw(MoveId move, std::function<bool(vault::LogId)> may_hold_its_pages);
+  bool has_withdrawn_some() const { return has_withdrawn_some_; }
   // Notes that a page of the own log has been put in a guest.
   void note_placed(page::Fingerprint fingerprint, ResidentId resident, PageNumber page);
 
-  struct Found {
-    bool is_fast = false;  // it is in memory, staged, or in the own log
-  };
   // A whole page of the own log. Whoever holds an image gets all of each frame that it uses, so an
   // image may use only the frames of its own tenant.
   struct Stored {
@@ -52,12 +55,15 @@ class LocalPageStore {
     uint64_t tag = 0;          // the low half: another page may have the same fingerprint
   };
   Stored find_stored(page::Fingerprint fingerprint, TenantId tenant) const;
-  void prefetch(page::Fingerprint fingerprint) const;  // for find()
-  Found find(page::Fingerprint fingerprint);
+  void prefetch(page::Fingerprint fingerprint) const;  // for the next
+  bool has_staged_or_in_own_log(page::Fingerprint fingerprint) const;
+  bool has_at_hand(page::Fingerprint fingerprint) {
+    return has_staged_or_in_own_log(fingerprint) || in_memory_.find_one(fingerprint);
+  }
   void prefetch_other_logs(page::Fingerprint fingerprint) const;
   bool has_in_other_log(page::Fingerprint fingerprint) const;
   bool has(page::Fingerprint fingerprint) {
-    return find(fingerprint).is_fast || has_in_other_log(fingerprint);
+    return has_at_hand(fingerprint) || has_in_other_log(fingerprint);
   }
   void evict(page::Fingerprint fingerprint, TenantId tenant);  // that stored page is lost
 
@@ -73,34 +79,25 @@ class LocalPageStore {
   CoreTransferLog& core_transfers() { return core_transfers_; }
 
  private:
-  struct ResidentPageRef {
-    uint32_t resident = 0;  // from 1
-    PageNumber page = 0;
-  };
   struct Own {
-    ResidentPageRef ref;
+    ResidentPage ref;
     uint64_t tag = 0;  // the low half, to check that the resident page is still the stored one
-  };
-  struct InMemory {
-    ResidentPageRef ref;
-    vault::Location cached;
   };
   struct Reading;
   using Locations = std::vector<vault::Location>;
 
   std::optional<LogIndex::Entry> own_entry(page::Fingerprint fingerprint) const;
   Own* find_own(page::Fingerprint fingerprint);
-  ResidentPageRef* find_resident(page::Fingerprint fingerprint);
-  std::pair<LogIndex*, vault::Location> find_in_logs(page::Fingerprint fingerprint);
-  Task<> read_resident(Reading& reading, IndexList which);
+  std::pair<LogIndex*, vault::Location> find_in_logs(page::Fingerprint fingerprint,
+                                                     vault::Location cached);
+  Task<> read_resident(Reading& reading, IndexList which, std::vector<ResidentPage> places);
   Task<> read_staged(Reading& reading, IndexList which);
   // `stored` is null for the page cache.
   Task<> read_stored(Reading& reading, LogIndex* stored, IndexList which, Locations locations);
 
   Residents residents_;
   PageCache* const page_cache_;
-  ByFingerprint<InMemory> resident_pages_;  // but for those that came with the own log
-  bool has_resident_pages_ = false;
+  MemoryIndex in_memory_;  // but for the pages that came with the own log
   std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots
   std::vector<TenantId> tenant_of_frame_;
@@ -108,6 +105,9 @@ class LocalPageStore {
   // The pages whose place in `own_log_` another tenant's equal page has taken.
   absl::flat_hash_map<std::pair<page::Fingerprint, TenantId>, LogIndex::Entry> displaced_;
   std::deque<LogIndex> other_logs_;
+  std::multimap<MoveId, ResidentId> residents_of_moves_;
+  std::map<MoveId, std::function<bool(vault::LogId)>> withdrawn_;
+  bool has_withdrawn_some_ = false;
   StagedPages staged_;
   CoreTransferLog core_transfers_;
   vault::FrameCache cache_;

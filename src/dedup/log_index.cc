@@ -14,22 +14,45 @@ void LogIndex::add(vault::Extent extent, vault::Kind kind, SharedFingerprints fi
   }
   const uint32_t frame = free_numbers_.back();
   free_numbers_.pop_back();
-  frames_[frame] = {extent, kind, fingerprints, fingerprints->data()};
+  frames_[frame] = {extent, kind, !fingerprints->empty(), fingerprints, fingerprints->data()};
   pages_held_ += fingerprints->size();
   for (const page::Fingerprint fingerprint : *fingerprints) prefetch(fingerprint);
   for (uint32_t slot = 0; slot < fingerprints->size(); ++slot) {
     Shard& shard = shards_[shard_of((*fingerprints)[slot])];
     if (const auto [known, is_new] = shard.insert({frame, slot}); !is_new) {
+      frames_[known->frame].is_all_listed = false;
       shard.erase(known);
       shard.insert({frame, slot});
     }
   }
 }
 
+void LogIndex::erase(page::Fingerprint fingerprint) {
+  if (const auto erased = shards_[shard_of(fingerprint)].extract(fingerprint))
+    frames_[erased.value().frame].is_all_listed = false;
+}
+
+void LogIndex::erase_all() {
+  for (Shard& shard : shards_) shard.clear();
+  for (Frame& frame : frames_) frame.is_all_listed = false;
+}
+
+// Pages are mostly wanted in the order in which they were stored. A look at the next slot spares
+// the table's three misses of the cache.
 std::optional<LogIndex::Entry> LogIndex::find(page::Fingerprint fingerprint) const {
+  if (!frames_.empty()) {
+    const bool was_last = last_found_.slot + 1U >= slots_in(last_found_.frame);
+    const Entry next = was_last ? Entry{last_found_.frame + 1U, 0}
+                                : Entry{last_found_.frame, last_found_.slot + 1U};
+    if (next.frame < frames_.size() && frames_[next.frame].is_all_listed &&
+        frames_[next.frame].first[next.slot] == fingerprint) {
+      return last_found_ = next;
+    }
+  }
   const Shard& shard = shards_[shard_of(fingerprint)];
   const auto found = shard.find(fingerprint);
-  return found == shard.end() ? std::nullopt : std::optional(*found);
+  if (found == shard.end()) return std::nullopt;
+  return last_found_ = *found;
 }
 
 vault::Location LogIndex::location(Entry entry) const {

@@ -26,7 +26,8 @@ class LogIndex {
 
   // A fingerprint that is known already stands for the new page from now on.
   void add(vault::Extent extent, vault::Kind kind, SharedFingerprints fingerprints);
-  void erase(page::Fingerprint fingerprint) { shards_[shard_of(fingerprint)].erase(fingerprint); }
+  void erase(page::Fingerprint fingerprint);
+  void erase_all();
 
   void prefetch(page::Fingerprint fingerprint) const {
     shards_[shard_of(fingerprint)].prefetch(fingerprint);
@@ -48,6 +49,7 @@ class LogIndex {
   struct Frame {
     vault::Extent extent;
     vault::Kind kind;
+    bool is_all_listed;  // each slot is what the table has for its fingerprint
     SharedFingerprints fingerprints;
     const page::Fingerprint* first;  // of those
   };
@@ -68,6 +70,7 @@ class LogIndex {
   std::vector<uint32_t> free_numbers_;
   size_t pages_held_ = 0;
   std::vector<Shard> shards_;
+  mutable Entry last_found_{};
 };
 
 }  // namespace gangway::dedup

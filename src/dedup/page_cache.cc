@@ -29,8 +29,6 @@ size_t number_of(Extent name) { return (name.offset() - vault::kMaxLogBytes) / k
 void CacheBudget::add(int64_t held, int64_t idle) {
   held_bytes += held;
   idle_bytes += idle;
-  // The first and the last slab are partly used.
-  if (on_borrowed) on_borrowed(held_bytes + idle_bytes + 2 * vault::Arena::kSlabBytes);
   if (held < 0) freed.notify();
 }
 
@@ -40,8 +38,50 @@ void PageCache::account(int64_t bytes) {
   budget_.add(bytes, idle_bytes_ - idle_before);
 }
 
+Task<> PageCache::open(std::function<Task<>()> unlock_vault, Recovered recovered) {
+  if (budget_.holder == nullptr) co_return;
+  const auto error = co_await try_await(take_over(unlock_vault, recovered));
+  if (error) stop_labelling();
+  if (error) throw Error(*error);
+}
+
+Task<> PageCache::take_over(std::function<Task<>()> unlock_vault, Recovered recovered) {
+  files_ = co_await budget_.holder->open(gang_);
+  CacheLabels labels(files_.labels);
+  CacheLabels::Contents left;
+  std::vector<vault::Arena::Piece> pieces;
+  co_await blocking().run([&] {
+    left = labels.read();
+    std::vector<vault::Arena::Place> places;
+    places.reserve(left.in_memory.size());
+    for (const CacheLabels::Label& label : left.in_memory) places.push_back(label.place);
+    pieces = arena_.use(files_.pages, places);
+  });
+  if (!pieces.empty()) co_await unlock_vault();
+  if (stopped_) co_return stop_labelling();
+  labels_.emplace(std::move(labels));
+  spilled_.resize(left.spilled);
+  std::vector<Extent> names;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    CacheLabels::Label& label = left.in_memory[i];
+    // Its bases may be in the earlier daemon's log, which a frame of this cache cannot name.
+    if (label.frame.kind == vault::Kind::kPatches && left.spilled > 0)
+      label.frame.fingerprints.clear();
+    names.push_back(
+        keep({label.frame, std::move(pieces[i]), label.plain_size, label.compress_to_spill}));
+  }
+  if (!names.empty()) {
+    spdlog::info("the page cache has kept {} in {} frames (drain={})", format_bytes(held_bytes_),
+                 names.size(), gang_);
+  }
+  for (size_t i = 0; i < names.size() && !stopped_; ++i)
+    co_await recovered(names[i], left.in_memory[i].frame);
+}
+
 void PageCache::stop() {
-  if (std::exchange(stopped_, true) || !writer_) return;
+  if (std::exchange(stopped_, true)) return;
+  stop_labelling();
+  if (!writer_) return;
   spdlog::info("the page cache ends with {} in memory and {} on disk, in {} frames (drain={})",
                format_bytes(held_bytes_),
                format_bytes(spilled_.empty() ? 0 : spilled_.back().end()),
@@ -53,6 +93,36 @@ void PageCache::stop() {
 Extent PageCache::add(Entry entry) {
   check_on_loop();
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  added_bytes_ += entry.packed.bytes.size();
+  arrived_.set_pulled_bytes(arrived_.pulled_bytes() + entry.label.fingerprints.size() * kPageSize);
+  const Extent name = keep(std::move(entry));
+  const Entry& kept = in_memory_.back();
+  update_labels([&] {
+    budget_.holder->hold(gang_, files_);
+    labels_->add({kept.label,
+                  {kept.packed.offset, kept.packed.bytes.size()},
+                  kept.plain_size,
+                  kept.compress_to_spill});
+  });
+  return name;
+}
+
+// No move fails for the sake of the next daemon.
+void PageCache::update_labels(const std::function<void()>& update) {
+  try {
+    if (labels_) update();
+  } catch (const Error& error) {
+    spdlog::warn("the page cache will not outlast this daemon: {} (drain={})", error.what(), gang_);
+    stop_labelling();
+  }
+}
+
+void PageCache::stop_labelling() {
+  labels_.reset();
+  if (budget_.holder != nullptr) budget_.holder->drop(gang_);
+}
+
+Extent PageCache::keep(Entry entry) {
   if (!writer_) {
     writer_ = make_writer_();
     spawn("spilling the page cache",
@@ -60,8 +130,6 @@ Extent PageCache::add(Entry entry) {
   }
   account(entry.packed.bytes.size());
   added_at_ = now();
-  added_bytes_ += entry.packed.bytes.size();
-  arrived_.set_pulled_bytes(arrived_.pulled_bytes() + entry.label.fingerprints.size() * kPageSize);
   in_memory_.push_back(std::move(entry));
   const Extent name = name_of(spilled_.size() + in_memory_.size() - 1);
   if (should_spill()) spill_due_.notify();
@@ -102,7 +170,7 @@ void PageCache::note_arrival(uint64_t memory_bytes, const proto::Intake& planned
 bool PageCache::should_spill() const {
   if (in_memory_.empty()) return false;
   const auto left = [](uint64_t all, uint64_t part) { return all - std::min(part, all); };
-  const double kept_share = 1.0 * added_bytes_ / arrived_.pulled_bytes();
+  const double kept_share = 1.0 * added_bytes_ / std::max<uint64_t>(arrived_.pulled_bytes(), 1);
   const double to_come = kept_share * left(planned_.pulled_bytes(), arrived_.pulled_bytes());
   const uint64_t last_limit =
       std::max(budget_.own_bytes,
@@ -155,6 +223,7 @@ Task<> PageCache::spill_oldest() {
     for (const Entry* entry : oldest) frames.push_back(frame_of(*entry));
   });
   if (stopped_) co_return;
+  update_labels([&] { labels_->note_spilled(spilled_.size() + frames.size()); });
   for (vault::Frame& frame : frames) {
     const size_t bytes = in_memory_.front().packed.bytes.size();
     spilled_.push_back(writer_->append(std::move(frame)));

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "dedup/cache_holder.h"
+#include "dedup/cache_labels.h"
 #include "replication/writer.h"
-#include "vault/arena.h"
 
 namespace gangway::dedup {
 
@@ -9,15 +10,15 @@ namespace gangway::dedup {
 struct CacheBudget {
   uint64_t own_bytes = 0;                 // which guests never get
   std::function<uint64_t()> spare_bytes;  // what guests may have on this host, and do not
-  // Is told how much memory the caches have, so that it is not taken for a flood of messages.
-  // Without it they take only `own_bytes`.
-  std::function<void(uint64_t)> on_borrowed = nullptr;
+  // With it, the caches lie in files, which outlast the daemon. Without it they count as the
+  // daemon's own memory, and so must borrow none.
+  CacheHolder* holder = nullptr;
   uint64_t held_bytes = 0;
   uint64_t idle_bytes = 0;       // which spilled frames have left, and new ones will take
   std::optional<Error> failure;  // of the latest try to spill
   CondVar freed;
 
-  uint64_t limit() const { return own_bytes + (on_borrowed ? spare_bytes() : 0); }
+  uint64_t limit() const { return own_bytes + (spare_bytes ? spare_bytes() : 0); }
   void add(int64_t held, int64_t idle);
 };
 
@@ -37,8 +38,15 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   };
 
   // `make_writer` is called for the first frame. The budget must outlive the loop.
-  PageCache(CacheBudget& budget, std::function<std::shared_ptr<replication::Writer>()> make_writer)
-      : budget_(budget), make_writer_(std::move(make_writer)) {}
+  PageCache(CacheBudget& budget, std::string gang,
+            std::function<std::shared_ptr<replication::Writer>()> make_writer)
+      : budget_(budget), gang_(std::move(gang)), make_writer_(std::move(make_writer)) {}
+  // Optional, before any frame is added. It takes over the frames that an earlier daemon had in
+  // memory, and shows each to `recovered`. They may have to spill, so it first calls
+  // `unlock_vault`. If it throws, the cache works on, but may lack them, and will not outlast this
+  // daemon.
+  using Recovered = std::function<Task<>(vault::Extent, const vault::Frame::Label&)>;
+  Task<> open(std::function<Task<>()> unlock_vault, Recovered recovered);
   void stop();  // and frees the memory
 
   // A guest is about to take that much of the host's memory. `planned` includes it.
@@ -56,6 +64,10 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   bool has_spilled_all() const { return in_memory_.empty(); }
 
  private:
+  Task<> take_over(std::function<Task<>()> unlock_vault, Recovered recovered);
+  void stop_labelling();
+  void update_labels(const std::function<void()>& update);
+  vault::Extent keep(Entry entry);
   void account(int64_t bytes);
   Task<> give_back_idle_memory();
   bool should_spill() const;
@@ -64,11 +76,15 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   vault::Frame frame_of(const Entry& entry) const;
 
   CacheBudget& budget_;
+  const std::string gang_;
   const std::function<std::shared_ptr<replication::Writer>()> make_writer_;
   std::shared_ptr<replication::Writer> writer_;
+  CacheFiles files_;
+  std::optional<CacheLabels> labels_;  // while it has files, and they list every frame
   vault::Arena arena_;
-  std::vector<vault::Extent> spilled_;  // where the first frames lie in the log
-  std::deque<Entry> in_memory_;         // the others
+  std::vector<vault::Extent>
+      spilled_;  // where the first frames lie in the log; nowhere, if that is an earlier daemon's
+  std::deque<Entry> in_memory_;  // the others
   uint64_t held_bytes_ = 0;
   uint64_t idle_bytes_ = 0;  // as the budget knows them
   Time added_at_;

@@ -45,6 +45,13 @@ class RackPeers {
         .call_with<Reply>(request, {});
   }
 
+  // The same for a call that this host would make to itself, and can answer without a connection.
+  template <typename Reply>
+  Task<Reply> call_here(Task<Reply> answer) {
+    const auto debt = note_call(own_name());
+    co_return co_await std::move(answer);
+  }
+
  private:
   struct Debt {
     size_t calls = 0;

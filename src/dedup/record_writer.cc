@@ -6,7 +6,8 @@ namespace gangway::dedup {
 
 using replication::DurabilityCallbacks;
 
-constexpr Duration kMaxDelay = 100ms;
+// A record that still waits is lost with this daemon. So it waits only if another has just gone.
+constexpr Duration kBetweenRecords = 10ms;
 constexpr int kMaxTransfersInRecord = 256;
 
 void RecordWriter::add(const CoreTransfer& transfer, DurabilityCallbacks callbacks) {
@@ -16,16 +17,17 @@ void RecordWriter::add(const CoreTransfer& transfer, DurabilityCallbacks callbac
   frame.mutable_fingerprints()->Assign(transfer.fingerprints->begin(),
                                        transfer.fingerprints->end());
   if (callbacks.replicated) callbacks_.push_back(std::move(callbacks));
-  if (waiting_.frames_size() == kMaxTransfersInRecord) flush();
+  if (waiting_.frames_size() == kMaxTransfersInRecord || now() >= next_record_at_) flush();
   if (waiting_.frames_size() != 1) return;
   spawn("recording core transfers", [self = shared_from_this()]() -> Task<> {
-    co_await sleep(kMaxDelay);
+    co_await sleep(self->next_record_at_ - now());
     self->flush();
   });
 }
 
 void RecordWriter::flush() {
   if (waiting_.frames().empty()) return;
+  next_record_at_ = now() + kBetweenRecords;
   const std::string plain = std::exchange(waiting_, {}).SerializeAsString();
   const auto all =
       std::make_shared<std::vector<DurabilityCallbacks>>(std::exchange(callbacks_, {}));
@@ -38,7 +40,7 @@ void RecordWriter::flush() {
                    .synced = std::bind_front(call_each, &DurabilityCallbacks::synced)});
 }
 
-std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& record) {
+RecordWriter::Record RecordWriter::read(const vault::Frame::Contents& record) {
   constexpr size_t kMaxBytes = kMaxTransfersInRecord * vault::kBlockSize;
   proto::CoreTransfers listed;
   if (record.plain.size() > kMaxBytes ||
@@ -52,7 +54,7 @@ std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& recor
         {frame.id(), static_cast<vault::Origin>(frame.origin()),
          share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()})});
   }
-  return transfers;
+  return {std::move(transfers), {listed.tenant_secrets().begin(), listed.tenant_secrets().end()}};
 }
 
 }  // namespace gangway::dedup

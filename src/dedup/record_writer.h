@@ -15,13 +15,18 @@ class RecordWriter : public std::enable_shared_from_this<RecordWriter> {
   void add(const CoreTransfer& transfer, replication::DurabilityCallbacks callbacks);
   void flush();  // happens soon by itself
 
+  struct Record {
+    std::vector<CoreTransfer> transfers;
+    std::map<std::string, uint64_t> tenant_secrets;  // as in proto::CoreTransfers
+  };
   // Throws Error::kCorrupt.
-  static std::vector<CoreTransfer> read(const vault::Frame::Contents& record);
+  static Record read(const vault::Frame::Contents& record);
 
  private:
   const std::shared_ptr<replication::Writer> writer_;
   proto::CoreTransfers waiting_;
   std::vector<replication::DurabilityCallbacks> callbacks_;
+  Time next_record_at_{};
 };
 
 }  // namespace gangway::dedup

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/pool.h"
+#include "page/chunk.h"
 #include "rack/pacer.h"
 
 namespace gangway::dedup {
@@ -21,14 +22,14 @@ constexpr size_t kMinCostOfReply = 16 * kKiB;
 constexpr size_t kCostOfFrame = 100;
 
 const char* cause(vault::Origin origin) {
+  if (origin == kOriginOfChunks) return page::kResentChunks;
   switch (origin) {
     case vault::Origin::kCoreAfterLostHost:
       return "the host that had pulled it was lost";
     case vault::Origin::kCoreAfterDamage:
       return "its stored replicas were damaged";
     case vault::Origin::kCoreAfterLostStaging:
-      return "its staged copy was damaged, or was erased from a full disk or for an isolated "
-             "tenant";
+      return "its staged copy was damaged or erased from a full disk, or its guest was isolated";
     default:
       return "its first holder was unreachable, or had lost it, when it was claimed again";
   }

@@ -12,6 +12,9 @@
 
 namespace gangway::dedup {
 
+// Chunks of local files are in their sources' records too, and are counted apart from pages.
+constexpr vault::Origin kOriginOfChunks{0xff};
+
 // Adds to `record` what the sources know and no live host of this rack does. Returns the moves
 // whose sources answered for them.
 Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peers,

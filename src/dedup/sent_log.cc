@@ -21,9 +21,14 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
 }
 
 std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order) {
+  std::shared_ptr<CoreTransferLog> log = open_files(order);
+  sent_.at({order.gang(), order.destination_rack()}).moves.push_back(order.id());
+  return log;
+}
+
+std::shared_ptr<CoreTransferLog> SentLog::open_files(const proto::MoveOrder& order) {
   const bool was_empty = sent_.empty();
   ToRack& sent = sent_[{order.gang(), order.destination_rack()}];
-  sent.moves.push_back(order.id());
   sent.last_open = now();
   if (was_empty) spawn("forgetting departures", forget_closed_gangs());
   return sent.core_transfers;

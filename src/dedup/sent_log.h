@@ -13,6 +13,8 @@ class SentLog {
 
   // Returns the log in which a move records its transfers. Call it before the move sends a page.
   std::shared_ptr<CoreTransferLog> open_move(const proto::MoveOrder& order);
+  // The same log, for chunks of local files. It does not vouch for the move's pages.
+  std::shared_ptr<CoreTransferLog> open_files(const proto::MoveOrder& order);
   uint64_t memory_of_stagings() const;  // of those that are open
 
  private:

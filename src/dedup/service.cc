@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dedup/resend_count.h"
+#include "dedup/tenant_secrets.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway::dedup {
@@ -35,7 +36,7 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
       staging_disk_(vault, member.name(), limits,
                     {[this] { return staged_memory(); }, [this] { return sweep_one(); }}) {
   route(member.network().router());
-  spawn("closing gangs", close_finished_gangs());
+  spawn("following gangs", follow_gangs());
   spawn("tending staged pages", tend_staged_pages());
 }
 
@@ -85,13 +86,16 @@ void Service::route(net::Router& router) {
       });
 }
 
-Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
+Task<std::shared_ptr<DedupSession>> Service::session(std::string gang, std::string dedup_domain) {
+  proto::Gang told;
+  if (!dedup_domain.empty()) told = co_await terms_for(member_.permissions(), gang, dedup_domain);
   // A hostile leader may go on announcing a gang that the ledger has closed.
   if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(std::make_shared<DedupSession>(
           terms, vault_, member_, peers_, arrivals_log_, cache_budget_, staging_disk_));
+      follow_withdrawals(*entry->session);
       spawn("joining a gang", [this, entry]() -> Task<> {
         const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;
@@ -102,17 +106,17 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
   }
   const std::shared_ptr<Entry> entry = entries_.at(gang);
   if (!entry->started) co_await started_.until([&] { return entry->started; });
-  if (entry->session->gang().is_staging()) {
-    const auto access = member_.permissions().last(gang);
-    if (access && !access->gang().is_staging()) entry->session->note_adoption(access->gang());
-  }
+  if (!dedup_domain.empty()) entry->session->note_terms(told);
+  if (const auto access = member_.permissions().last(gang))
+    entry->session->note_terms(access->gang());
   co_return entry->session;
 }
 
 // A page is served only under its own tenant's fingerprints, so the seed says whose pages are asked
 // for.
 Task<> Service::require_permitted(const proto::Fetch& request, const std::string& caller) {
-  if (request.fingerprints_size() > int{vault::kMaxPagesInFrame}) {
+  const size_t most = request.urgent() ? vault::kMaxPagesInFrame : kMaxPagesInFetch;
+  if (std::cmp_greater(request.fingerprints_size(), most)) {
     throw Error(Error::kInvalid, "too many pages in one fetch");
   }
   const auto find_caller = [&](const proto::GangAccess& access) {
@@ -227,7 +231,27 @@ Task<> Service::tend_staged_pages() {
   }
 }
 
-Task<> Service::close_finished_gangs() {
+void Service::follow_withdrawals(DedupSession& session) const {
+  const auto& gangs = member_.view().gangs();
+  const auto gang = std::ranges::find(gangs, session.gang().id(), &proto::Gang::id);
+  if (gang == gangs.end()) return;
+  for (const auto& withdrawal : gang->withdrawals()) session.withdraw(withdrawal);
+}
+
+// An open gang's is taken over at once, since its holder waits only so long.
+void Service::follow_left_caches() {
+  if (cache_budget_.holder == nullptr) return;
+  for (const std::string& gang : cache_budget_.holder->left()) {
+    if (std::ranges::count(member_.view().gangs(), gang, &proto::Gang::id) == 0) {
+      cache_budget_.holder->drop(gang);
+    } else if (!entries_.contains(gang)) {
+      spawn("taking a page cache over",
+            [this, gang]() -> Task<> { co_await try_await(session(gang)); });
+    }
+  }
+}
+
+Task<> Service::follow_gangs() {
   for (;;) {
     co_await member_.changed().wait();
     const proto::RackView& view = member_.view();
@@ -237,6 +261,8 @@ Task<> Service::close_finished_gangs() {
       if (!open) entry.second->session->stop();
       return !open;
     });
+    for (const auto& [gang, entry] : entries_) follow_withdrawals(*entry->session);
+    follow_left_caches();
   }
 }
 

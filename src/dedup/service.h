@@ -13,8 +13,9 @@ class Service {
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
           ListResidents residents, CacheBudget& cache_budget, StagingLimits limits = {});
 
-  // Throws as rack::Member::gang() does, unless the gang is open.
-  Task<std::shared_ptr<DedupSession>> session(std::string gang);
+  // Throws as rack::Member::gang() does, unless the gang is open. The session can name the pages of
+  // that dedup domain: see terms_for().
+  Task<std::shared_ptr<DedupSession>> session(std::string gang, std::string dedup_domain = "");
   // For replication::serve.
   Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                        vault::Frame::Label label);
@@ -32,7 +33,9 @@ class Service {
 
   void route(net::Router& router);
   Task<> require_permitted(const proto::Fetch& request, const std::string& caller);
-  Task<> close_finished_gangs();
+  void follow_withdrawals(DedupSession& session) const;
+  void follow_left_caches();
+  Task<> follow_gangs();
   Task<> tend_staged_pages();
   uint64_t staged_memory() const;
   Task<bool> sweep_one();

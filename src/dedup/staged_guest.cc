@@ -15,6 +15,16 @@ StagedGuest::Note& StagedGuest::note(size_t part) {
   return notes_[part];
 }
 
+size_t StagedGuest::next_listed(size_t page) const {
+  const auto part = listed_parts_.lower_bound(page / kPagesInNote);
+  return part == listed_parts_.end() ? layout_->size() : std::max(page, *part * kPagesInNote);
+}
+
+uint64_t StagedGuest::memory_bytes() const {
+  const size_t listed = std::min(listed_parts_.size() * kPagesInNote, layout_->size());
+  return (listed + outdated_.size()) * sizeof(page::Fingerprint) + notes_.size() * sizeof(Note);
+}
+
 page::Fingerprint StagedGuest::stored_as(PageNumber page) const {
   const auto other = collided_.find(page);
   return other != collided_.end() ? other->second : (*layout_)[page];
@@ -24,6 +34,7 @@ void StagedGuest::set(PageNumber page, page::Fingerprint fingerprint, page::Fing
   const page::Fingerprint earlier = stored_as(page);
   if (earlier == stored) return;
   (*layout_)[page] = fingerprint;
+  listed_parts_.insert(page / kPagesInNote);
   collided_.erase(page);
   if (stored != fingerprint) collided_[page] = stored;
   notes_[page / kPagesInNote].has_changed = true;
@@ -46,7 +57,8 @@ proto::StagedNote StagedGuest::write_note(size_t part) const {
   }
   const size_t first = part * kPagesInNote;
   const size_t end = std::min(first + kPagesInNote, layout_->size());
-  note.mutable_fingerprints()->Assign(layout_->begin() + first, layout_->begin() + end);
+  note.mutable_fingerprints()->Assign(layout_->span().begin() + first,
+                                      layout_->span().begin() + end);
   note.mutable_collided()->insert(collided_.lower_bound(first), collided_.lower_bound(end));
   return note;
 }
@@ -60,7 +72,8 @@ void StagedGuest::read_note(const proto::StagedNote& note) {
   }
   const size_t first = note.part() * kPagesInNote;
   const size_t count = std::min<size_t>(note.fingerprints_size(), layout_->size() - first);
-  std::copy_n(note.fingerprints().begin(), count, layout_->begin() + first);
+  if (count > 0) std::copy_n(note.fingerprints().begin(), count, &(*layout_)[first]);
+  listed_parts_.insert(note.part());
   collided_.erase(collided_.lower_bound(first), collided_.lower_bound(first + count));
   collided_.insert(note.collided().begin(), note.collided().end());
 }

@@ -2,7 +2,9 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
+#include "page/lazy_array.h"
 #include "proto/staging.pb.h"
 #include "vault/log.h"
 
@@ -12,7 +14,7 @@ namespace gangway::dedup {
 // pages, so that it outlasts the daemon. StagedPages owns it, and does all I/O. Loop only.
 class StagedGuest {
  public:
-  using Layout = std::vector<page::Fingerprint>;  // by page; 0 for one that is not staged
+  using Layout = page::LazyArray<page::Fingerprint>;  // by page; 0 for one that is not staged
   struct Note {
     std::shared_ptr<vault::Log> log;  // null until it has been written
     vault::Extent extent;
@@ -26,6 +28,9 @@ class StagedGuest {
 
   const proto::StagedOwner& owner() const { return owner_; }
   std::shared_ptr<const Layout> layout() const { return layout_; }
+  // The first page from this one on that may be staged, or the layout's size.
+  size_t next_listed(size_t page) const;
+  uint64_t memory_bytes() const;
   // A page is stored under another fingerprint than its layout's only after a collision.
   page::Fingerprint stored_as(PageNumber page) const;
   // Earlier versions stay its own, since one that came back would otherwise cross again.
@@ -47,6 +52,7 @@ class StagedGuest {
   std::map<PageNumber, page::Fingerprint> collided_;
   std::deque<page::Fingerprint> outdated_;
   const size_t parts_of_layout_;
+  std::set<size_t> listed_parts_;  // of the layout; the others take no memory
   std::vector<Note> notes_;
 };
 

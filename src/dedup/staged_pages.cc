@@ -182,8 +182,7 @@ uint64_t StagedPages::memory_bytes() const {
   uint64_t sum = 0;
   for (const IndexedLog& each : logs_)
     sum += kMemoryOfFrame * each.index.frames_held() + kMemoryOfPage * each.index.pages_held();
-  for (const auto& [key, guest] : guests_)
-    sum += (guest->layout()->size() + guest->outdated().size()) * sizeof(page::Fingerprint);
+  for (const auto& [key, guest] : guests_) sum += guest->memory_bytes();
   return sum;
 }
 
@@ -241,7 +240,8 @@ Task<> StagedPages::check_notes() {
   for (const auto guests = guests_; const auto& [key, guest] : guests) {
     const StagedGuest::Note& first = guest->notes()[0];
     bool is_whole = first.log && !is_introduction(first, 0);
-    for (size_t page = 0, pages = guest->layout()->size(); is_whole && page < pages; ++page) {
+    for (size_t page = guest->next_listed(0); is_whole && page < guest->layout()->size();
+         page = guest->next_listed(page + 1)) {
       if (const page::Fingerprint stored = guest->stored_as(page)) is_whole = !!find(stored);
       if (++work % kPagesInStep == 0) co_await sleep(kRestInSweep);
     }
@@ -318,7 +318,8 @@ Task<> StagedPages::unlist_unused() {
   size_t work = 0;
   is_marking_ = true;
   for (const auto guests = guests_; const auto& [key, guest] : guests) {
-    for (size_t page = 0, pages = guest->layout()->size(); page < pages; ++page) {
+    for (size_t page = guest->next_listed(0); page < guest->layout()->size();
+         page = guest->next_listed(page + 1)) {
       if (const page::Fingerprint stored = guest->stored_as(page)) mark_used(stored);
       if (++work % kPagesInStep == 0) co_await sleep(kRestInSweep);
     }

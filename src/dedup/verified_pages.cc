@@ -30,9 +30,9 @@ VerifiedPages VerifiedPages::verify(Buffer bytes, IndexList which,
 
 VerifiedPages VerifiedPages::unpack(Buffer packed, IndexList which,
                                     std::span<const page::Fingerprint> fingerprints,
-                                    const page::Fingerprinter& fingerprinter) {
+                                    const page::Fingerprinter& fingerprinter, const Buffer& room) {
   const size_t count = which.size();
-  VerifiedPages pages = verify(page::decompress(packed, count * kPageSize), std::move(which),
+  VerifiedPages pages = verify(page::decompress(packed, count * kPageSize, room), std::move(which),
                                fingerprints, fingerprinter);
   if (pages.size() == count) pages.packed = std::move(packed);
   return pages;

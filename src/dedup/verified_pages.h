@@ -10,6 +10,15 @@ namespace gangway::dedup {
 
 using IndexList = std::vector<uint32_t>;  // indexes in some list of wanted fingerprints
 
+// The elements at these indexes.
+template <typename List>
+auto select(const List& all, const IndexList& which) {
+  std::vector<std::ranges::range_value_t<List>> chosen;
+  chosen.reserve(which.size());
+  for (const uint32_t i : which) chosen.push_back(all[i]);
+  return chosen;
+}
+
 // Pages that have been hashed on this host, and found to have the fingerprints that were wanted.
 struct VerifiedPages {
   Buffer bytes;
@@ -24,10 +33,10 @@ struct VerifiedPages {
                               std::span<const page::Fingerprint> fingerprints,
                               const page::Fingerprinter& fingerprinter,
                               std::span<const uint64_t> tags = {});
-  // The same for pages that came compressed. Throws Error::kCorrupt.
+  // The same for pages that came compressed. They may lie in `room`. Throws Error::kCorrupt.
   static VerifiedPages unpack(Buffer packed, IndexList which,
                               std::span<const page::Fingerprint> fingerprints,
-                              const page::Fingerprinter& fingerprinter);
+                              const page::Fingerprinter& fingerprinter, const Buffer& room = {});
 
   // The same for a neighbour's reply, which lists indexes in `asked`. Nothing if it is garbled.
   static std::optional<VerifiedPages> unpack_listed(Buffer packed, const IndexList& listed,

@@ -33,9 +33,14 @@ uint64_t room_of_reader(uint64_t database_bytes) { return room_of_relay(database
 
 Task<> WindowLimiter::take(uint64_t bytes, uint64_t limit) {
   const Semaphore::Permit permit = co_await turn_.acquire();
-  while (!is_idle() && sum_ + bytes > limit) co_await sleep(counted_.front().first - now());
+  while (!try_take(bytes, limit)) co_await sleep(counted_.front().first - now());
+}
+
+bool WindowLimiter::try_take(uint64_t bytes, uint64_t limit) {
+  if (!is_idle() && sum_ + bytes > limit) return false;
   counted_.emplace_back(now() + kWindow, bytes);
   sum_ += bytes;
+  return true;
 }
 
 bool WindowLimiter::is_idle() {

@@ -1,5 +1,5 @@
 // How fast a control host that has been away may get what it has missed. Its rack keeps room for
-// that in its cap (control/reserves.h). docs/cap.md explains the numbers.
+// that in its cap (control/state/reserves.h). docs/cap.md explains the numbers.
 #pragma once
 
 #include <deque>
@@ -25,7 +25,8 @@ class WindowLimiter {
 
   // Waits until these bytes fit, and counts them. Callers are served in order.
   Task<> take(uint64_t bytes, uint64_t limit);
-  bool is_idle();  // nothing counts any more
+  bool try_take(uint64_t bytes, uint64_t limit);  // counts them only if they fit now
+  bool is_idle();                                 // nothing counts any more
 
  private:
   Semaphore turn_;

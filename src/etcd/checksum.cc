@@ -26,10 +26,12 @@ bool is_emptied_place(std::string_view key, std::string_view value) {
   return value.empty() && key.starts_with("/gangway/places/");
 }
 
+bool is_plain_text(std::string_view key) { return key.starts_with("/gangway/store/"); }
+
 }  // namespace
 
 std::string with_checksum(std::string_view key, const std::string& value) {
-  if (key.starts_with("/gangway/store/")) return value;
+  if (is_plain_text(key)) return value;
   return std::string(kTag) + checksum_of(key, value) + value;
 }
 
@@ -44,6 +46,29 @@ bool remove_checksum(std::string_view key, std::string& value) {
   if (!value.starts_with(kTag)) return true;
   value[0] = kNoTag;
   return false;
+}
+
+Entry checked_entry(std::string key, std::string value, Revision revision) {
+  Entry entry{std::move(key), std::move(value), revision};
+  const size_t stored = entry.value.size();
+  entry.damaged = !remove_checksum(entry.key, entry.value);
+  if (!entry.damaged && entry.value.size() == stored && entry.key.starts_with("/gangway/") &&
+      !is_plain_text(entry.key))
+    entry.checksum = Entry::kMissing;
+  return entry;
+}
+
+std::string checksum_key(std::string_view key) { return "~/checksums" + std::string(key); }
+
+std::string checksum_apart(const Entry& entry) {
+  return std::to_string(entry.revision) + ' ' + checksum_of(entry.key, entry.value);
+}
+
+void check_against(const Entry& apart, Entry& entry) {
+  if (apart.damaged || !apart.value.starts_with(std::to_string(entry.revision) + ' ')) return;
+  entry.checksum = Entry::kApart;
+  entry.damaged = apart.value != checksum_apart(entry);
+  if (entry.damaged) entry.value.insert(0, 1, kNoTag);
 }
 
 }  // namespace gangway::etcd

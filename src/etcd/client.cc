@@ -1,15 +1,13 @@
 #include "etcd/client.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/crc.hpp>
 #include <ranges>
 
 #include "etcd/checksum.h"
-#include "etcd/gateway.h"
+#include "etcd/ranges.h"
 #include "etcd/room_limit.h"
-#include "etcd/witnesses.h"
 
 namespace gangway::etcd {
 namespace {
@@ -25,41 +23,10 @@ constexpr int kEntriesInPage = 4000;
 constexpr int kFewestEntriesInPage = 60;
 constexpr int kLargeEntriesInPage = 200;
 constexpr const char* kTransactionPath = "/v3/kv/txn";
-constexpr const char* kRangePath = "/v3/kv/range";
 constexpr Duration kPageTimeout = 20s;
-
-// As a key and as the end of a range, one zero byte means "the first" and "the last".
-constexpr std::string_view kFirstKey = "AA==";
-constexpr std::string_view kTilde = "fg==";
-constexpr std::string_view kAfterTilde = "fw==";
 
 // Removing a key that never exists sends a transaction through the log without making a revision.
 constexpr std::string_view kNoKey = "/gangway/nothing";
-
-std::string encode(std::string_view bytes) {
-  return absl::Base64Escape({bytes.data(), bytes.size()});
-}
-
-std::string bytes_in(const Json& object, const char* field) {
-  std::string bytes;
-  if (!absl::Base64Unescape(object.value(field, ""), &bytes)) {
-    throw Error(Error::kUnknown, "the store sent a {} that is not base64", field);
-  }
-  return bytes;
-}
-
-const Json& part_of(const Json& object, const char* field) {
-  static const Json kAbsent;  // null, which iterates as empty
-  const auto found = object.find(field);
-  return found == object.end() ? kAbsent : *found;
-}
-
-Entry entry_from(const Json& pair) {
-  Entry entry{bytes_in(pair, "key"), bytes_in(pair, "value"),
-              static_cast<Revision>(number_in(pair, "mod_revision"))};
-  entry.damaged = !remove_checksum(entry.key, entry.value);
-  return entry;
-}
 
 Revision revision_of(const Json& reply) { return number_in(part_of(reply, "header"), "revision"); }
 
@@ -86,55 +53,21 @@ std::string request_for(const Transaction& transaction) {
   return request.dump();
 }
 
-Outcome outcome_of(const Transaction& transaction, const Json& reply) {
+Task<Outcome> outcome_of(const Transaction& transaction, const Json& reply,
+                         std::function<Task<Json>(std::string request)> read) {
   Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
-  if (outcome.succeeded) return outcome;
+  if (outcome.succeeded) co_return outcome;
   for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;
   for (const auto& [key, revision] : transaction.expect_at_least) outcome.found[key].key = key;
   for (const Json& response : part_of(reply, "responses")) {
     for (const Json& pair : part_of(part_of(response, "response_range"), "kvs")) {
-      const Entry entry = entry_from(pair);
+      Entry entry = entry_from(pair);
+      if (entry.checksum == Entry::kMissing)
+        co_await check_old_records(std::span(&entry, 1), outcome.revision, read);
       outcome.found[entry.key] = entry;
     }
   }
-  return outcome;
-}
-
-Task<Page> read_page(Gateway& member, std::string request, Time deadline,
-                     Gateway::Pace pace = nullptr) {
-  const Json reply =
-      co_await member.call(kRangePath, std::move(request), deadline, std::move(pace));
-  Page page;
-  for (const Json& pair : part_of(reply, "kvs")) page.entries.push_back(entry_from(pair));
-  page.more = reply.value("more", false) && !page.entries.empty();
-  co_return page;
-}
-
-Task<> read_range(std::function<Task<Page>(std::string request)> ask, Json request,
-                  std::function<void(Entry)> visit) {
-  for (bool more = true; more;) {
-    Page page = co_await ask(request.dump());
-    more = page.more;
-    if (more) request["key"] = encode(page.entries.back().key + '\0');
-    for (Entry& entry : page.entries) visit(std::move(entry));
-  }
-}
-
-Json range_of(std::string_view first, std::string_view end, int limit, Revision revision) {
-  return {
-      {"key", first}, {"range_end", end}, {"limit", limit}, {"revision", std::to_string(revision)}};
-}
-
-// A damaged key may lie past the range that is loaded, and hides its record. With it, the page
-// counts as damaged, even if another member has the same damage.
-Task<Page> read_page_and_strays(Gateway& member, std::string request, Revision revision,
-                                Time deadline, Gateway::Pace pace) {
-  Page page = co_await read_page(member, std::move(request), deadline, pace);
-  const Page strays = co_await read_page(
-      member, range_of(kAfterTilde, kFirstKey, 1, revision).dump(), deadline, pace);
-  if (!strays.entries.empty() && strays.entries[0].damaged)
-    page.entries.insert(page.entries.begin(), strays.entries[0]);
-  co_return page;
+  co_return outcome;
 }
 
 size_t damage_in(const Outcome& outcome) {
@@ -261,11 +194,16 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   const std::string request = request_for(transaction);
   const Json reply = co_await call(kTransactionPath, request, timeout);
   note_answer(part_of(reply, "header"));
-  Outcome outcome = outcome_of(transaction, reply);
+  Outcome outcome = co_await outcome_of(transaction, reply, [&](std::string range) {
+    return call(kRangePath, std::move(range), timeout);
+  });
   if (damage_in(outcome) == 0) co_return outcome;
   co_return co_await least_damaged(members_, [&](Gateway& member) -> Task<Outcome> {
     const Time deadline = now() + timeout / static_cast<int>(members_.size());
-    co_return outcome_of(transaction, co_await member.call(kTransactionPath, request, deadline));
+    const Json answer = co_await member.call(kTransactionPath, request, deadline);
+    co_return co_await outcome_of(transaction, answer, [&](std::string range) {
+      return member.call(kRangePath, std::move(range), deadline);
+    });
   });
 }
 
@@ -318,7 +256,7 @@ Task<Client::Summary> Client::summarise(std::string name, Revision revision) {
     summary.damaged += entry.damaged;
   };
   const auto ask = [&](std::string request) {
-    return read_page(**found, std::move(request), now() + kPageTimeout);
+    return read_page(**found, std::move(request), revision, now() + kPageTimeout);
   };
   co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), add);
   co_await read_range(ask, range_of(kTilde, kFirstKey, kLargeEntriesInPage, revision), add);

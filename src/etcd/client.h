@@ -27,6 +27,8 @@ struct Entry {
   std::string value;
   Revision revision = 0;
   bool damaged = false;  // it fails its checksum, and `value` cannot be parsed (etcd/checksum.h)
+  // Where its checksum is. Protocol 5 and other tools write none, so theirs are kept apart.
+  enum Checksum { kInside, kApart, kMissing } checksum = kInside;
   bool operator==(const Entry&) const = default;
 };
 

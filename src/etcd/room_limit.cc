@@ -12,12 +12,13 @@ namespace gangway::etcd {
 namespace {
 
 constexpr Duration kReadTimeout = 1s;
+constexpr uint64_t kNoLimit = UINT64_MAX;
 
 Task<uint64_t> read_limit(Client& etcd, bool may_be_stale) {
   const nlohmann::json request = {{"key", absl::Base64Escape(kRoomLimitKey)},
                                   {"serializable", may_be_stale}};
   const nlohmann::json reply = co_await etcd.call("/v3/kv/range", request.dump(), kReadTimeout);
-  if (!reply.contains("kvs")) co_return UINT64_MAX;
+  if (!reply.contains("kvs")) co_return kNoLimit;
   std::string text;
   uint64_t limit = 0;
   const bool is_sound =
@@ -42,6 +43,14 @@ Task<uint64_t> size_for_room(Client& etcd) {
   if (co_await try_await(read_limit(etcd, /*may_be_stale=*/false), limit))
     co_await try_await(read_limit(etcd, /*may_be_stale=*/true), limit);
   co_return std::min(size, limit);
+}
+
+Task<std::optional<uint64_t>> size_for_relay(Client& etcd) {
+  uint64_t limit = 0;
+  if (co_await try_await(read_limit(etcd, /*may_be_stale=*/false), limit))
+    co_return co_await size_for_room(etcd);
+  if (limit == kNoLimit) co_return std::nullopt;
+  co_return std::min(etcd.database_bytes(), limit);
 }
 
 }  // namespace gangway::etcd

@@ -15,5 +15,7 @@ uint64_t largest_database_within(uint64_t room);
 // The size that the room is to follow now. It is 0, for the least room, if the limit cannot be
 // read. It does not throw.
 Task<uint64_t> size_for_room(Client& etcd);
+// The same, but empty if a majority says that no control host stands in a rack.
+Task<std::optional<uint64_t>> size_for_relay(Client& etcd);
 
 }  // namespace gangway::etcd

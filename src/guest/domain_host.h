@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/page_pools.h"
+#include "disks/directories.h"
 #include "guest/vmm.h"
 #include "proto/definitions.pb.h"
 #include "proto/doctor.pb.h"
@@ -108,9 +109,9 @@ class DomainHost {
   virtual void restore_displaced(const std::string& /*uuid*/) {}
 
   // Defines a domain that is kArriving, and syncs that. It does nothing for a transient one.
-  // Another host has written `saved`, so it is checked first.
-  virtual void define_arrival(const proto::LibvirtDomain& domain,
-                              const proto::SavedDomain& saved) = 0;
+  // Another host has written its XML and its local disks, so they are checked first. The result
+  // throws if those disks would no longer pass. It asks no libvirtd, so a pause may call it.
+  virtual std::function<void()> define_arrival(const proto::MoveFile& move) = 0;
   // Likewise, with a parked autostart, if it is active and has been undefined since.
   virtual void define_again(const proto::LibvirtDomain& domain,
                             const proto::SavedDomain& saved) = 0;
@@ -141,6 +142,7 @@ class DomainHost {
   // At the destination. The domain may use these too, while the result lives. It does not block.
   struct Prepared {
     std::vector<std::string> taps, writes, reads;
+    bool is_by_manager = true;  // or else these are the local files that its move has brought
   };
   virtual std::shared_ptr<void> allow(const std::string& /*uuid*/, const Prepared&) { return {}; }
 
@@ -177,6 +179,19 @@ class DomainHost {
     throw Error(Error::kInvalid, "this host takes no domain that is shut off");
   }
 
+  // ---- Local files: see agent/disks/
+
+  virtual disks::Directories disk_directories() const { return {}; }  // it does not block
+  // Completes "the host ...", or is empty if a missing file may be made there for that domain.
+  virtual std::string why_no_place(const std::string& /*uuid*/, const Path&) { return ""; }
+  // These two ask no libvirtd.
+  virtual std::string identity_of(const Path&) { return ""; }  // as storage_identity(), or empty
+  struct Reading {                                             // see libvirt/storage/content.h
+    std::optional<std::string> digest;
+    int percent = 0;
+  };
+  virtual Reading digest_of(const Path&) { return {""}; }
+
   // ---- The fence
 
   // For the move files. It is on the disk that has libvirt's definitions, so that libvirt never
@@ -185,6 +200,10 @@ class DomainHost {
   // Makes libvirt refuse to start, restore or receive any domain whose UUID names a file in
   // moves_dir(). This costs little if the hook is in place.
   virtual void install_hook() = 0;
+  // While a ban stands, the hook refuses to start any domain, and gives `reason`. It outlasts the
+  // daemon, but not the boot. An empty reason lifts it. Neither call asks libvirtd.
+  virtual void ban_starts(const std::string& /*reason*/) {}
+  virtual bool bans_starts() { return false; }
   // libvirt shows a parked autostart as on, and lets it be switched off. But a host that boots
   // without the hook does not act on it. Both are synced. The first asks no libvirtd.
   virtual void park_autostart(const proto::LibvirtDomain& domain) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "guest/tracking/background_hasher.h"
 
@@ -40,10 +41,16 @@ LocalGuest::~LocalGuest() {
 }
 
 Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority, Checkpoint checkpoint) {
-  return guest::sweep(memory_, table_, priority, [this, checkpoint = std::move(checkpoint)] {
+  return sweep({~page::PageSet(pages())}, priority, std::move(checkpoint));
+}
+
+Task<std::vector<PageNumber>> LocalGuest::sweep(Part part, Priority priority,
+                                                Checkpoint checkpoint) {
+  const auto note_progress = [this, checkpoint = std::move(checkpoint)] {
     swept_at_ = now();
     if (checkpoint) checkpoint();
-  });
+  };
+  return guest::sweep(memory_, table_, std::move(part), priority, note_progress);
 }
 
 Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages, Priority priority,
@@ -56,13 +63,23 @@ PageRange LocalGuest::pages_of(size_t chunk) const {
           static_cast<PageNumber>(std::min((chunk + 1) * kPagesInChunk, pages()))};
 }
 
+// A page that a scan reports meanwhile has been written, and must stay stale.
+Task<UsedMemory> LocalGuest::survey_use(Pool& pool, Priority priority) {
+  const Semaphore::Permit no_scans = co_await tracker_.hold_scans();
+  UsedMemory used = co_await UsedMemory::find(memory_, table_, pool, priority);
+  tracker_.clear_stale(~used.as_set());
+  pages_in_use_ = used.pages();
+  co_return used;
+}
+
 Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
+  const UsedMemory used = co_await survey_use(compute(), Priority::kUrgent);
   std::vector<PageNumber> sample = co_await compute().run(
       [&] {
         std::vector<PageNumber> resident;
-        const size_t stride = std::max<size_t>(pages() / pages_to_read, 1);
-        for (size_t number = 0; number < chunks(); number += stride) {
-          const auto chunk = numbers_in(pages_of(number));
+        const size_t stride = std::max<size_t>(used.pages() / pages_to_read, 1);
+        for (size_t number = 0; number < used.chunks().size(); number += stride) {
+          const auto chunk = numbers_in(used.chunks()[number]);
           const std::vector<Residence> residence = memory_.residence(chunk);
           for (size_t i = 0; i < chunk.size(); ++i) {
             if (residence[i] == Residence::kResident) resident.push_back(chunk[i]);
@@ -79,14 +96,7 @@ Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
 }
 
 Task<size_t> LocalGuest::count_pages_in_use() {
-  co_return co_await compute().run([&] {
-    size_t count = 0;
-    for (size_t chunk = 0; chunk < chunks(); ++chunk) {
-      const PageRange range = pages_of(chunk);
-      if (!memory_.is_hole(range)) count += range.end - range.begin;
-    }
-    return count;
-  });
+  co_return (co_await survey_use(compute())).pages();
 }
 
 Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pages, Pool& pool,
@@ -136,25 +146,27 @@ std::vector<uint32_t> LocalGuest::zero_chunks() const {
   std::vector<uint32_t> zero_chunks;
   for (uint32_t chunk = 0; chunk < chunks(); ++chunk) {
     const auto [begin, end] = pages_of(chunk);
-    bool known = table_.is_zero(begin, end);
-    for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
-    if (known) zero_chunks.push_back(chunk);
+    if (table_.is_zero(begin, end) && stale().find_from(begin, end) == page::PageSet::npos)
+      zero_chunks.push_back(chunk);
   }
   return zero_chunks;
 }
 
-Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
+Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first,
+                            std::function<bool(PageRange)> is_begun) {
   constexpr size_t kChunksInJob = 4;
   // A thread provides 0.4 GB/s or more. Three cores in eight stay ahead of the pages that the
   // others can take in; more took the cores that those need (journal/transfer.md).
-  const size_t lane_count =
-      std::max<size_t>(std::min(bytes() / kGiB, populating().max_threads()), 1);
+  std::vector<uint32_t> wanted;
+  std::ranges::set_difference(std::views::iota(uint32_t{0}, static_cast<uint32_t>(chunks())),
+                              zero_chunks, std::back_inserter(wanted));
+  std::ranges::rotate(wanted, std::ranges::lower_bound(wanted, first));
+  const size_t lane_count = std::max<size_t>(
+      std::min(wanted.size() * kPagesInChunk * kPageSize / kGiB, populating().max_threads()), 1);
   const auto self = shared_from_this();
-  const auto populate = [&](size_t begin, size_t end) {
-    for (size_t step = begin; step < end; ++step) {
-      const size_t chunk = (first + step) % chunks();
-      if (std::ranges::binary_search(zero_chunks, chunk)) continue;
-      if (!memory_.populate(pages_of(chunk))) {
+  const auto populate = [&](const std::vector<PageRange>& some) {
+    for (const PageRange chunk : some) {
+      if (!memory_.populate(chunk)) {
         throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
       }
     }
@@ -163,10 +175,13 @@ Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
   TaskGroup lanes;
   for (size_t lane = 0; lane < lane_count; ++lane) {
     lanes.start([&]() -> Task<> {
-      while (next < chunks() && !retired_) {
-        const size_t begin = next;
-        const size_t end = next = std::min(begin + kChunksInJob, chunks());
-        co_await populating().run([&] { populate(begin, end); });
+      while (next < wanted.size() && !retired_) {
+        std::vector<PageRange> some;
+        while (next < wanted.size() && some.size() < kChunksInJob) {
+          const PageRange chunk = pages_of(wanted[next++]);
+          if (!is_begun || !is_begun(chunk)) some.push_back(chunk);
+        }
+        co_await populating().run([&] { populate(some); });
       }
     });
   }

@@ -61,6 +61,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
   Task<std::vector<PageNumber>> sweep(Priority priority, Checkpoint checkpoint = {});
+  Task<std::vector<PageNumber>> sweep(Part part, Priority priority, Checkpoint checkpoint = {});
   Time swept_at() const { return swept_at_; }  // when a sweep last got further
   // As sweep(), for some pages.
   Task<std::vector<PageNumber>> compare(std::vector<PageNumber> pages, Priority priority,
@@ -68,7 +69,10 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // How fast a pause would read its memory. It reads about that many pages in the same way, and
   // none that is swapped out.
   Task<double> measure_read_bytes_per_second(size_t pages_to_read);
-  Task<size_t> count_pages_in_use();  // all but those of chunks that a sweep skips as holes
+  // Finds the memory that is in use. The rest has the right hashes, and so is no longer stale.
+  Task<UsedMemory> survey_use(Pool& pool, Priority priority = Priority::kNormal);
+  Task<size_t> count_pages_in_use();
+  size_t pages_in_use() const { return pages_in_use_; }  // at the last look, or else all
   // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
@@ -79,7 +83,10 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   std::vector<uint32_t> zero_chunks() const;
   // Makes the kernel allocate all chunks except `zero_chunks`, so that neither a move nor its pause
   // waits for memory. It goes from chunk `first` to the end, and then continues from the beginning.
-  Task<> prefault(std::vector<uint32_t> zero_chunks = {}, size_t first = 0);
+  // It passes over those that `is_begun` when their turn comes, since it has come too late for
+  // them.
+  Task<> prefault(std::vector<uint32_t> zero_chunks = {}, size_t first = 0,
+                  std::function<bool(PageRange)> is_begun = nullptr);
 
   // Notes that the guest runs here. That ends the tracking of a move, gives the guest its huge
   // pages back, and starts hash_in_background() until retire().
@@ -106,6 +113,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   std::weak_ptr<Semaphore::Permit> move_lock_;  // from when a move begins to wait for it
   page::DigestTable table_;
   PageTracker tracker_;
+  size_t pages_in_use_ = pages();
   std::atomic<Time> swept_at_;
   std::atomic<Pause> pause_;
   bool has_run_here_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <numeric>
 #include <optional>
 #include <span>
@@ -70,13 +71,27 @@ class Memory {
   // Finds out afresh which memory is private and anonymous, since a DIMM can be exchanged for one
   // of another kind. Whoever relies on holes calls this first.
   virtual void look_at_mappings() const {}
-  bool is_hole(PageRange range) const {
-    const std::vector<Residence> all = residence(numbers_in(range));
-    return std::ranges::count(all, Residence::kHole) == std::ssize(all);
+  // The first page of the range that is not known to be zeros without a read, or the range's end.
+  virtual PageNumber end_of_hole(PageRange range) const {
+    constexpr PageNumber kMostAtOnce = 8192;
+    for (PageNumber count = 64; range.begin < range.end; count = std::min(2 * count, kMostAtOnce)) {
+      const PageNumber end = range.begin + std::min(count, range.end - range.begin);
+      for (const Residence each : residence(numbers_in({range.begin, end}))) {
+        if (each != Residence::kHole) return range.begin;
+        ++range.begin;
+      }
+    }
+    return range.end;
   }
+  bool is_hole(PageRange range) const { return end_of_hole(range) == range.end; }
   // Makes the kernel allocate these pages, without changing their content. Returns false if it has
   // no memory.
   virtual bool populate(PageRange) { return true; }
+
+  // For a thread that is going to write much of this memory, and no other. While it keeps the
+  // result, it runs on the guest's NUMA nodes. Without one, each write has to arrange that anew.
+  // It throws Error::kNoRoom, as a write would, if this daemon may not use those nodes.
+  virtual std::shared_ptr<void> join_numa_nodes() const { return nullptr; }
 
   // Tracking costs the guest page faults, so it is only for the length of a move. The first call
   // returns why it is not possible, if it is not. Neither may overlap take_changes().

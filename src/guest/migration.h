@@ -12,10 +12,16 @@
 // only set_throttle() and cancel() may overlap other calls.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "base/file.h"
 #include "base/units.h"
+
+namespace gangway::disks {
+class WriteTracker;
+}
 
 namespace gangway::guest {
 
@@ -38,6 +44,11 @@ class Departure {
   };
   virtual LargeState estimate_large_state() const { return {}; }
 
+  // Before begin(), for a local disk that the move copies. It is tracked while the result lives.
+  virtual std::shared_ptr<disks::WriteTracker> track_disk(const File&, const Path&) {
+    return nullptr;
+  }
+
   // From now on begin() offers a manager's XML, and throws unless the domain's is still `source`.
   virtual void replace_xml(const std::string& /*source*/, const std::string& /*destination*/) {}
   // Starts a move, and returns what the destination needs in order to start its instance.
@@ -50,19 +61,17 @@ class Departure {
   virtual std::optional<Duration> quiet_stop() = 0;
   // Does the hypervisor's slow work for a pause, while the guest runs. It is safe to repeat.
   virtual void get_ready() {}
-  // Asks for the pause, after get_ready(). The guest may stop at any moment from now on. Returns
-  // the time from which the pause counts. Returns nothing at the deadline if the hypervisor needs
-  // longer, and is then called again.
-  virtual std::optional<Time> approach_pause(Time /*deadline*/) { return now(); }
-  // Between those calls: the same time, if the hypervisor has stopped the guest meanwhile.
-  virtual std::optional<Time> stopped_since() { return std::nullopt; }
+  // Asks for the pause, after get_ready(). Returns the time from which the pause counts. Returns
+  // nothing if the guest cannot be stopped quickly just now, and is then called again.
+  virtual std::optional<Time> approach_pause() { return now(); }
   // When it returns, neither the memory nor the devices change until save_device_state() or
-  // cancel() is called. The hypervisor may answer nobody meanwhile. It is safe to repeat.
+  // cancel() is called. The hypervisor may answer nobody meanwhile. Once for each pause.
   virtual void pause() = 0;
   // At most once for each pause, when all memory has been sent. From its return on, the guest stays
   // paused even if this daemon dies.
   virtual std::string save_device_state() = 0;
-  // Then, if others than this daemon could resume the guest: keeps them from it.
+  // Then, if others than this daemon could resume the guest: keeps them from it, and gives up
+  // its disks.
   virtual bool has_latch() const { return false; }
   virtual void close_latch() {}
   // Then: when the guest really stopped, if the hypervisor has told. It does not block.
@@ -79,10 +88,9 @@ class Departure {
   // The guest may run again at once, and does after Vmm::resume(). The move may then try again.
   virtual void cancel() {}
 
-  // Throttles the guest for this share of its time; 0 ends the throttle. The throttle expires
-  // unless the call is repeated within two seconds, so that a daemon's death cannot leave a guest
-  // throttled.
-  virtual void set_throttle(double share) = 0;
+  // Throttles the guest for this share of its time; 0 ends the throttle. It ends by itself at
+  // `until`, so that a daemon that dies or stalls cannot hold a guest back for longer.
+  virtual void set_throttle(double share, Time until) = 0;
 };
 
 // The destination's side of the move that made an empty instance.

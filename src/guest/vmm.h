@@ -58,10 +58,8 @@ class Vmm {
   virtual void keep_paused() {}             // pauses it again if need be, and keeps others out
   virtual void leave_to_administrator() {}  // lets others resume it, though it is still held
 
-  // Whether others could change its paused copy for a while. It does not block, nor does the next.
+  // Whether others could change its paused copy for a while. It does not block.
   virtual bool was_open_to_commands() { return false; }
-  // Whether resume() has made a suspend again that libvirt had undone, since the last such call.
-  virtual bool has_suspended_again() { return false; }
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
@@ -99,6 +97,8 @@ struct Settings {
   std::string libvirt_uri;   // empty if this host's domains are none of Gangway's business
   std::vector<std::string>
       allow;  // what other hosts' domains may reach here (libvirt/definition/access.h)
+  std::vector<Path> disk_directories{"/var/lib/libvirt/images"};  // see disks/directories.h
+  Duration keep_old_disks = 24h;                                  // see disks/custody.h
 };
 
 enum class Start {

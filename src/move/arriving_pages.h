@@ -1,6 +1,8 @@
 #pragma once
 
+#include "move/early_room.h"
 #include "move/guest_pages.h"
+#include "move/host.h"
 #include "transfer/page_receiver.h"
 
 namespace gangway::move {
@@ -9,9 +11,8 @@ namespace gangway::move {
 // only.
 class ArrivingPages {
  public:
-  ArrivingPages(rack::Member& member, std::shared_ptr<dedup::DedupSession> session,
-                net::ConnectionPtr source, const proto::GuestRecord& record,
-                std::unique_ptr<GuestSink> sink);
+  ArrivingPages(Host& host, std::shared_ptr<dedup::DedupSession> session, net::ConnectionPtr source,
+                const proto::GuestRecord& record, std::unique_ptr<GuestSink> sink);
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<> attach(std::shared_ptr<guest::LocalGuest> local_guest);  // as GuestSink's
@@ -28,7 +29,8 @@ class ArrivingPages {
   const proto::OpenedMove move_;
   const std::unique_ptr<GuestSink> sink_;
   transfer::PageReceiver receiver_;
-  std::optional<size_t> offered_early_;  // while there is no instance, and may yet be one
+  std::unique_ptr<EarlyRoom> early_room_;  // until the sink has an instance
+  bool is_stopped_ = false;
   CondVar changed_;
 };
 

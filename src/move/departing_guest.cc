@@ -8,35 +8,40 @@ namespace gangway::move {
 
 Task<> DepartingGuest::set_throttle(double share) {
   if (share == 0 && throttle_ == 0) co_return;
-  if (stats_.throttled() == 0) {
+  throttle_ = share;
+  const Time from = now(), until = slowdown_.may_last_until(from, share);
+  if (until == from) share = 0;
+  if (share > 0 && stats_.throttled() == 0) {
+    stats_.set_throttled_from_unix_ms(unix_ms());
     stats_.set_throttle_reason(fmt::format("it wrote {}/s, faster than its move could send",
                                            format_bytes(guest_.dirty_bytes_per_second())));
   }
   stats_.set_throttled(std::max(stats_.throttled(), share));
-  throttle_ = share;
-  slowdown_.note_throttle(now(), share);
-  co_await blocking().run([&] { guest_.vmm().departure().set_throttle(share); });
+  slowdown_.note_throttle(from, share, until);
+  record_slowdown();
+  co_await blocking().run([&] { guest_.vmm().departure().set_throttle(share, until); });
 }
 
-Task<bool> DepartingGuest::approach_pause(Time deadline) {
-  paused_at_ = co_await blocking().run(
-      [&] { return guest_.vmm().departure().approach_pause(deadline); }, Priority::kUrgent);
+void DepartingGuest::record_slowdown() {
+  if (stats_.throttled() == 0) return;
+  SlowdownMeter so_far = slowdown_;
+  so_far.note_throttle(now(), 0);
+  stats_.set_slowdown(so_far.worst());
+  stats_.set_throttled_us(to_microseconds(so_far.time_throttled()));
+  stats_.set_throttled_until_unix_ms(
+      std::max(stats_.throttled_from_unix_ms(), unix_ms() - (now() - so_far.last_end()) / 1ms));
+}
+
+Task<bool> DepartingGuest::approach_pause() {
+  paused_at_ = co_await blocking().run([&] { return guest_.vmm().departure().approach_pause(); },
+                                       Priority::kUrgent);
   if (is_paused()) note_throttle_ended();
   co_return is_paused();
 }
 
-Task<bool> DepartingGuest::resume_if_overdue() {
-  const std::optional<Time> since = co_await blocking().run(
-      [&] { return guest_.vmm().departure().stopped_since(); }, Priority::kUrgent);
-  if (!since || now() < budget_.cancel_at(*since)) co_return false;
-  paused_at_ = since;
-  co_await resume();
-  co_return true;
-}
-
 void DepartingGuest::note_throttle_ended() {
   slowdown_.note_throttle(now(), 0);
-  stats_.set_slowdown(slowdown_.worst());
+  record_slowdown();
 }
 
 void DepartingGuest::note_may_be_paused() { paused_at_ = paused_at(); }
@@ -59,7 +64,7 @@ Task<> DepartingGuest::resume() {
   note_throttle_ended();
   const auto undo = [&] {
     PauseNote::renew(directory_);
-    if (throttle_ > 0) guest_.vmm().departure().set_throttle(0);
+    if (throttle_ > 0) guest_.vmm().departure().set_throttle(0, {});
     guest_.vmm().departure().cancel();
     if (is_paused()) guest_.vmm().resume();
   };

@@ -11,18 +11,22 @@ namespace gangway::move {
 class DepartingGuest {
  public:
   // The arguments must outlive it. `directory` is the instance's.
-  DepartingGuest(guest::LocalGuest& guest, const DowntimeBudget& budget, proto::MoveStats& stats,
-                 const Path& directory)
-      : guest_(guest), budget_(budget), stats_(stats), directory_(directory) {}
+  DepartingGuest(guest::LocalGuest& guest, const DowntimeBudget& budget, double max_slowdown,
+                 proto::MoveStats& stats, const Path& directory)
+      : guest_(guest),
+        budget_(budget),
+        stats_(stats),
+        directory_(directory),
+        slowdown_(max_slowdown, now()) {}
 
-  double throttle() const { return throttle_; }
-  Task<> set_throttle(double share);  // it expires as guest::Departure's does
+  // All throttles go through here, and the guest gets only as much of one as its limit on slowdown
+  // allows. So repeat the call a few times a second. It lapses after two seconds at the latest.
+  Task<> set_throttle(double share);
+  double throttle() const { return throttle_; }  // as it was asked for
+  const SlowdownMeter& slowdown() const { return slowdown_; }
 
   // As guest::Departure::approach_pause(). Returns whether the pause has begun.
-  Task<bool> approach_pause(Time deadline);
-  // Between those calls: resumes a guest that has stood still for as long as a pause may.
-  // Returns whether it had.
-  Task<bool> resume_if_overdue();
+  Task<bool> approach_pause();
   void note_may_be_paused();  // by something that failed
   void note_saved();          // the hypervisor may then know that the pause began later
   bool is_paused() const { return paused_at_.has_value(); }
@@ -36,6 +40,7 @@ class DepartingGuest {
 
  private:
   void note_throttle_ended();
+  void record_slowdown();  // in the statistics, as it is so far
 
   guest::LocalGuest& guest_;
   const DowntimeBudget& budget_;

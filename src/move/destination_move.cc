@@ -16,6 +16,7 @@ using net::Call;
 using transfer::move_of;
 
 constexpr Duration kLivenessInterval = 100ms;
+constexpr Duration kCheckBehindInterval = 100ms;
 
 }  // namespace
 
@@ -74,12 +75,19 @@ void DestinationMove::route(net::Router& router) {
 proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   if (!sink_.is_attached()) populating_.start(arriving_->attach(guest_));
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
-  populating_.start([session = pages_.session(), local_guest = guest_,
+  populating_.start([arriving = arriving_, local_guest = guest_,
                      zero_chunks = std::move(zero_chunks)]() -> Task<> {
-    co_await session->cache().wait_for_room();  // it may have borrowed this guest's memory
+    // The cache may have borrowed this guest's memory.
+    co_await arriving->receiver().session()->cache().wait_for_room();
+    const auto is_begun = [&](guest::PageRange chunk) {
+      return !arriving->sink().table().is_zero(chunk.begin, chunk.end);
+    };
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
-                                   first_chunk(local_guest->instance(), *local_guest));
+                                   first_chunk(local_guest->instance(), *local_guest), is_begun);
   });
+  checks_behind_ = guest_->pages() > 2 * guest::kPagesBehindTransfer;
+  if (checks_behind_)
+    checking_behind_.start([self = shared_from_this()] { return self->check_behind_the_pages(); });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
     const std::string reason = co_await source->watch();
     if (const auto self = weak.lock()) self->cancel("lost the source: " + reason);
@@ -93,6 +101,10 @@ Task<> DestinationMove::await_root() {
   const auto may_ask = [&] { return handover_.has_sent_root() || handover_.has_given_up(); };
   while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
     if (sink_.has_failed()) cancel("the guest's new instance has died");
+    source_->outwait_silence(phase_ != Phase::kFinalizing);
+    if (!source_->is_unheard()) continue;
+    turn_.reset();  // the source has cancelled its pause, but cannot say so
+    cpu_lifted_.reset();
   }
   advance(step_, Step::kReceiving, Step::kDeciding);
 }
@@ -105,13 +117,25 @@ Task<ledger::RunDecision> DestinationMove::take_over() {
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
+  if (decision == ledger::RunDecision::kEnd) report_received();
   arriving_->end();
   advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
   cpu_lifted_.reset();
+  if (disks) disks->set_paused(false);
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
+}
+
+// The source may have died with its statistics. A failure is ignored.
+void DestinationMove::report_received() {
+  proto::ReportMoveStats report;
+  report.set_id(handover_.move());
+  *report.mutable_received() = pages_.received();
+  spawn("reporting an aborted move's pages", [&ledger = ledger_.unfenced(), report]() -> Task<> {
+    co_await try_await(ledger.send_stats(report));
+  });
 }
 
 // The coordinator gives a lost guest back to its source only if its image is restorable. That a
@@ -126,7 +150,18 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
     PauseNote::renew(directory_);
     return first_resume(vmm);
   };
-  std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
+  const auto name_disks = [&]() -> Task<std::string> {
+    const auto error = disks ? co_await try_await(disks->give_names()) : std::nullopt;
+    co_return error ? error->what() : "";
+  };
+  std::string why_not = co_await name_disks();
+  if (why_not.empty()) why_not = co_await blocking().run(finish, Priority::kUrgent);
+  if (why_not.empty()) {
+    // QEMU may just have opened them again, and got a file that has taken their place.
+    why_not = co_await name_disks();
+    if (!why_not.empty() && !co_await blocking().run([&] { return vmm.forbid_resume(); }))
+      why_not.clear();
+  }
   if (why_not.empty()) why_not = co_await blocking().run(resume, Priority::kUrgent);
   started_ = vmm.resumed_at().value_or(now());
   PauseNote::end(directory_, started_);
@@ -134,6 +169,7 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
 
   spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
   co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
+  if (disks) co_await try_await(disks->take_names_back());
   co_await ledger_.retry_until_answered(
       ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
                               proto::ChangeGuest::Report::NEVER_RAN, now() - root_sent_, why_not));
@@ -195,6 +231,10 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     if (prepared.verify_full()) verifier_.note_doubt(kAfterBrokenPromise);
   };
   const auto prepare_all = [&]() -> Task<> {
+    // To protect memory that is still being filled would cost a fault for each of its pages.
+    if (request.check_only()) co_await verifier_.inspect(Priority::kNormal);
+    if (request.check_only() && verifier_.can_check_chunks()) co_return;
+    co_await stop_checking_behind();
     if (request.check_only()) co_return co_await check_ahead();
     guest_->vmm().arrival().expect_pause();
     co_await populating_.join();
@@ -212,6 +252,21 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   co_return prepared;
 }
 
+// A failure is left for the next check to meet.
+Task<> DestinationMove::check_behind_the_pages() {
+  guest::FilledChunks filled(guest::kPagesBehindTransfer, pages_.in_offers());
+  const auto is_over = [&] { return !checks_behind_ || handover_.has_given_up(); };
+  while (!co_await changed_.until(is_over, now() + kCheckBehindInterval)) {
+    if (sink_.is_attached() && co_await try_await(verifier_.check_filled_chunks(filled))) break;
+  }
+}
+
+Task<> DestinationMove::stop_checking_behind() {
+  checks_behind_ = false;
+  changed_.notify();
+  return checking_behind_.join();
+}
+
 // A page that differs is read again in the pause, and repaired then if it still does.
 Task<> DestinationMove::check_ahead() {
   co_await verifier_.check_arrived_pages();
@@ -226,12 +281,13 @@ Task<proto::ReadTurnTaken> DestinationMove::take_read_turn(const proto::TakeRead
 }
 
 Task<proto::Verification> DestinationMove::check_in_pause(const proto::Pausing&) {
-  if (phase_ != Phase::kPrecopy || preparing_)
+  if (phase_ != Phase::kPrecopy || preparing_ || checking_behind_.running() > 0)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
   state_.clear();
   check_began_ = now();
   cpu_lifted_.emplace();
+  if (disks) disks->set_paused(true);
   const auto error = co_await try_await(verifier_.check_before_loading());
   check_ended_ = now();
   verifier_.set_cancelled(false);
@@ -255,6 +311,7 @@ Task<proto::SwitchoverCancelled> DestinationMove::cancel_switchover(
   }
   turn_.reset();
   cpu_lifted_.reset();
+  if (disks) disks->set_paused(false);
   proto::SwitchoverCancelled reply;
   reply.set_read_us(to_microseconds(check_ended_ - check_began_));
   co_return reply;
@@ -287,6 +344,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   co_await changed_.until([&] {
     return !final_message.before_latch() || is_source_latched_ || handover_.has_given_up();
   });
+  if (disks && !handover_.has_given_up()) co_await disks->accept();
 
   proto::Finalized finalized;
   finalized.set_verified_us(to_microseconds(now() - began));
@@ -295,7 +353,8 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   image.set_root(final_message.root());
   image.set_memory_bytes(guest_->bytes());
   image.set_restorable(!guest::writes_to_disk(guest_->definition()));
-  if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
+  if (!handover_.verified(std::move(image), pages_.received()))
+    throw Error(Error::kConflict, "the move is over");
   changed_.notify();
   co_await changed_.until([&] { return step_ >= Step::kDecided; });
   finalized.set_store_us(to_microseconds(store_wait_));

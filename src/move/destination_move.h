@@ -4,6 +4,7 @@
 #include "move/arriving_pages.h"
 #include "move/device_state.h"
 #include "move/host.h"
+#include "move/local_disks.h"
 #include "move/verification.h"
 
 namespace gangway::move {
@@ -35,6 +36,8 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
 
   void cancel(std::string reason);
 
+  std::shared_ptr<ArrivingDisks> disks;  // optional
+
  private:
   enum class Step { kReceiving, kDeciding, kDecided, kSynced, kReported };
   // How far the source has come. Its calls are refused out of this order.
@@ -46,10 +49,13 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
     kFinalizing,  // the root has arrived
   };
 
+  void report_received();
   Task<ledger::RunDecision> start_guest();
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Prepared> prepare(const proto::Prepare& request);
+  Task<> check_behind_the_pages();
+  Task<> stop_checking_behind();
   Task<> check_ahead();
   Task<proto::ReadTurnTaken> take_read_turn(const proto::TakeReadTurn&);
   Task<proto::Verification> check_in_pause(const proto::Pausing&);
@@ -74,6 +80,8 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   CondVar changed_;
 
   TaskGroup populating_;  // the guest's memory
+  TaskGroup checking_behind_;
+  bool checks_behind_ = false;
   Step step_ = Step::kReceiving;
   Phase phase_ = Phase::kPrecopy;
   FullReads::Turn turn_;

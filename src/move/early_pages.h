@@ -16,8 +16,10 @@ namespace gangway::move {
 class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_this<EarlyPages> {
  public:
   EarlyPages(size_t pages, std::string isolated_tenant)
-      : isolated_tenant_(std::move(isolated_tenant)),
-        table_(std::in_place, pages, page::DigestTable::Density::kSparse) {}
+      : isolated_tenant_(std::move(isolated_tenant)), table_(std::in_place, pages) {}
+
+  // Optional, before any page comes: as vault::Arena::use().
+  void keep_in(std::shared_ptr<const File> file) { arena_.load()->use(std::move(file), {}); }
 
   // As PageSink's. Any thread. It returns false if the caller must write them to the guest instead.
   bool keep(std::span<const PageNumber> pages, Bytes bytes, std::span<const page::Hashes> hashes);
@@ -39,7 +41,16 @@ class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_
     page::Hashes hashes;
   };
 
-  bool pass_some_on(guest::LocalGuest& to);  // returns whether any are left
+  // The pages are divided by their places, so that threads seldom wait for each other.
+  struct Shard {
+    mutable std::shared_mutex mutex;
+    absl::btree_map<PageNumber, Kept> kept;
+  };
+  static constexpr size_t kShards = 64;
+
+  // Calls visit(shard, begin, end) for each stretch of `pages` that lies in one shard.
+  static void visit_shards(std::span<const PageNumber> pages, const auto& visit);
+  static bool pass_some_on(Shard& shard, guest::LocalGuest& to);  // returns whether any are left
 
   const std::string isolated_tenant_;
   std::optional<page::DigestTable> table_;  // until close()
@@ -47,10 +58,11 @@ class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_
   std::shared_ptr<std::shared_ptr<const void>> early_pin_ =
       std::make_shared<std::shared_ptr<const void>>();
   std::atomic<bool> has_passed_on_ = false;
-  mutable std::shared_mutex mutex_;  // for the rest
-  absl::btree_map<PageNumber, Kept> kept_;
-  std::shared_ptr<vault::Arena> arena_ = std::make_shared<vault::Arena>();  // until pass_on()
+  std::array<Shard, kShards> shards_;
+  // Until pass_on().
+  std::atomic<std::shared_ptr<vault::Arena>> arena_ = std::make_shared<vault::Arena>();
   std::shared_ptr<ResidentMemory> memory_;
+  std::atomic<bool> has_memory_ = false;  // other threads may then read memory_
 };
 
 }  // namespace gangway::move

@@ -5,8 +5,8 @@ namespace {
 
 class GuestSource : public transfer::PageSource {
  public:
-  explicit GuestSource(std::shared_ptr<guest::LocalGuest> local_guest)
-      : guest_(std::move(local_guest)) {}
+  GuestSource(std::shared_ptr<guest::LocalGuest> local_guest, std::shared_ptr<guest::ReadLog> log)
+      : guest_(std::move(local_guest)), log_(std::move(log)) {}
 
   std::string_view tenant() const override { return guest_->definition().tenant(); }
   std::string_view isolated_tenant() const override { return guest_->isolated_tenant(); }
@@ -22,9 +22,17 @@ class GuestSource : public transfer::PageSource {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
     guest_->memory().read(pages, into);
   }
+  std::vector<bool> read_and_check(std::span<const PageNumber> pages,
+                                   MutableBytes into) const override {
+    const int quiet_stops = log_ ? log_->quiet_stops() : 0;
+    std::vector<bool> matches = PageSource::read_and_check(pages, into);
+    if (log_) log_->note(quiet_stops, pages, matches);
+    return matches;
+  }
 
  private:
   const std::shared_ptr<guest::LocalGuest> guest_;
+  const std::shared_ptr<guest::ReadLog> log_;
 };
 
 class ResidentGuest : public dedup::ResidentMemory {
@@ -61,8 +69,9 @@ class ResidentGuest : public dedup::ResidentMemory {
 
 }  // namespace
 
-std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest) {
-  return std::make_unique<GuestSource>(std::move(local_guest));
+std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest,
+                                                std::shared_ptr<guest::ReadLog> log) {
+  return std::make_unique<GuestSource>(std::move(local_guest), std::move(log));
 }
 
 std::shared_ptr<dedup::ResidentMemory> as_resident(

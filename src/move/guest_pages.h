@@ -1,6 +1,7 @@
 // A guest's memory, as the transfer and the index see it.
 #pragma once
 
+#include "guest/tracking/read_log.h"
 #include "move/early_pages.h"
 #include "transfer/page_sink.h"
 #include "transfer/page_source.h"
@@ -14,8 +15,10 @@ inline size_t first_chunk(uint64_t move, const guest::LocalGuest& local_guest) {
   return move % local_guest.chunks();
 }
 
-// A guest that is leaving. Its user holds its lock.
-std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest);
+// A guest that is leaving. Its user holds its lock. The pages that are read to be sent go into the
+// log, if there is one.
+std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest,
+                                                std::shared_ptr<guest::ReadLog> log = nullptr);
 
 // A guest that runs here. It does not keep the guest alive.
 std::shared_ptr<dedup::ResidentMemory> as_resident(
@@ -29,6 +32,9 @@ class GuestSink : public transfer::PageSink {
   GuestSink(const proto::GuestDefinition& definition, size_t pages);
   explicit GuestSink(std::shared_ptr<guest::LocalGuest> local_guest);
   ~GuestSink() override;
+  void keep_in(std::shared_ptr<const File> file) {
+    early_->keep_in(std::move(file));
+  }  // until then
   // Pages go to the guest from this call on. The task ends when the earlier ones are there too.
   Task<> attach(std::shared_ptr<guest::LocalGuest> local_guest);
   bool is_attached() const { return !early_ || early_->has_passed_on(); }

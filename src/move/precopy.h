@@ -2,6 +2,7 @@
 
 #include "move/departing_guest.h"
 #include "move/host.h"
+#include "move/local_disks.h"
 #include "move/pause_forecast.h"
 #include "move/precopy_policy.h"
 #include "move/preparer.h"
@@ -24,6 +25,8 @@ class Precopy {
     rack::Pacer& pacer;
     proto::MoveStats& stats;
     Host& host;
+    LeavingDisks* disks = nullptr;  // optional
+    std::function<void(proto::MoveProgress&)> add_progress_of_files = [](auto&) {};
   };
   Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
   static void route(net::Router& router);
@@ -34,12 +37,14 @@ class Precopy {
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
-  // If it returns true, the guest's pause counts from then on. With `may_try_again`, it returns
-  // false if the guest stopped during a round that was too slow, and runs again.
-  Task<bool> approach_pause(bool may_try_again);
+  Task<> approach_pause();  // the guest's pause counts from its return
   bool awaits_destination() const { return awaits_destination_; }    // in begin()
   Task<bool> await_idle_cores(const std::optional<Error>& failure);  // at both ends, for a while
+  void save_last_stop(Duration patience) { policy_.save_last_stop(patience); }
+  bool has_quick_rounds() const { return policy_.has_quick_rounds(); }  // after converge()
+  void after_late_pause(const PrecopyPolicy::LatePause& pause);
   void after_cancellation();  // of the switchover; converge() may follow again
+  void note_silence();        // of the destination: it has begun, or ended
   void end_turns() {
     turn_.reset();
     last_rounds_.reset();
@@ -59,11 +64,17 @@ class Precopy {
   Task<> send_cold_pages();
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
+  bool note_starvation();
   Task<bool> rest_if_starved();
   Task<bool> take_read_turns();
   Task<> prepay_for_pause(size_t pages_left);
   Task<> renew_throttle();
   Task<Duration> poll_guest();
+  void check_beside_first_pass(size_t pages_left);
+  std::vector<guest::PageRange> take_chunks_behind();
+  void check_ahead();
+  Duration time_to_read_writes(Duration of) const;
+  size_t with_content(size_t pages_due) const;
   void tell_progress(size_t pages_left, bool bulk_done) const;
 
   const Parts parts_;
@@ -76,7 +87,11 @@ class Precopy {
   const Time began_ = now();
   PrecopyPolicy policy_;
   Preparer preparer_;
-  size_t pages_with_content_ = 0;  // at most, as the move began
+  size_t pages_with_content_ = 1;  // at most, as the move began
+  // The first pass goes once round the memory. These two count from where it begins.
+  const size_t first_page_;
+  size_t pages_passed_ = 0;
+  size_t pages_checked_behind_ = 0;
   Time round_ended_at_ = now();
   const std::shared_ptr<Beginning> beginning_ = std::make_shared<Beginning>();
   bool awaits_destination_ = false;
@@ -84,6 +99,7 @@ class Precopy {
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   LastRounds::Turn last_rounds_;
+  bool has_seen_starvation_ = false;  // so its pause waits for a turn at both hosts
   int rests_for_cores_ = 0;
   std::optional<Time> waits_for_turns_since_;
 };

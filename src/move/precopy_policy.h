@@ -5,6 +5,8 @@
 #include <random>
 
 #include "move/downtime_budget.h"
+#include "move/late_pauses.h"
+#include "move/slowdown_meter.h"
 
 namespace gangway::move {
 
@@ -12,16 +14,32 @@ namespace gangway::move {
 // guest, and when it pauses it. A state machine without I/O.
 class PrecopyPolicy {
  public:
-  // The budget must outlive it.
-  PrecopyPolicy(const DowntimeBudget& budget, uint64_t memory_bytes, uint64_t seed)
-      : budget_(budget), memory_bytes_(memory_bytes), random_(seed) {}
+  // The budget must outlive it. `steady_throttle` is the SlowdownMeter's.
+  PrecopyPolicy(const DowntimeBudget& budget, uint64_t memory_bytes, uint64_t seed,
+                LatePauses::History earlier = {}, double steady_throttle = SlowdownMeter::kNoLimit)
+      : budget_(budget),
+        memory_bytes_(memory_bytes),
+        steady_throttle_(steady_throttle),
+        random_(seed),
+        late_pauses_(earlier) {}
 
-  // During the first pass: whether to check all memory now, so that both end at about the same
-  // time.
-  bool should_check_ahead(size_t pages_sent, size_t pages_left, Duration elapsed) const;
-  // The same for the source of a domain, whose hypervisor makes a pass of its own. These counts
-  // leave out zero pages.
-  static bool should_begin_own_pass(size_t pages_sent, size_t pages_left, Duration elapsed);
+  struct FirstPass {
+    size_t sent;  // pages
+    size_t left;
+    Duration elapsed;
+
+    double seconds_left() const;
+  };
+  // Whether to check that many pages now, so that both end at about the same time.
+  static bool should_check_ahead(const FirstPass& pass, size_t pages_to_read);
+  // Whether to make the quiet stop sooner still. The pass's own reads then replace the sweep, but
+  // the pause must read what is written meanwhile: `read_time` for each second.
+  bool should_quiesce_early(const FirstPass& pass, Duration read_time) const;
+  // Whether another quiet stop would cost the guest less than it takes off the pause's reading.
+  bool is_worth_another_stop(Duration read_time, Duration read_time_after_it) const;
+  // After a round: whether the destination should check its new pages before the pause, which would
+  // otherwise take `read_time` for them.
+  bool should_check_again(size_t new_pages, Duration read_time);
   // Before each round: whether it leaves out the hot pages, of all that are due. They would only be
   // written again while the others are sent.
   bool should_skip_hot_pages(size_t due, size_t hot);
@@ -37,8 +55,9 @@ class PrecopyPolicy {
     bool reads_all = false;                  // so another quiet stop would not shorten that
     bool prepared = true;                    // both ends are ready for a switchover
     Time now{};
-    bool skipped_hot = false;             // so those are still among the pages left
-    std::optional<Time> preparing_since;  // if a pass towards `prepared` is under way
+    bool skipped_hot = false;                         // so those are still among the pages left
+    Duration read_time_after_stop = Duration::max();  // as read_time, after another quiet stop
+    std::optional<Time> preparing_since;              // if a pass towards `prepared` is under way
   };
   enum class Step {
     kSendAgain,
@@ -52,7 +71,20 @@ class PrecopyPolicy {
   // After kWait: how long to wait, so that the next round is still a short one.
   Duration delay(const Round& round) const;
   Duration rest() const { return rest_; }
-  void after_cancellation(Time now);
+
+  // The work that the guest's writes gave a pause.
+  struct LatePause {
+    size_t final_pages = 0;
+    size_t pages_to_read = 0;  // 0 if it had to read all memory, whatever the guest wrote
+    Duration took{};           // from the pause's start, until that work ended or was given up
+  };
+  void after_late_pause(const LatePause& pause);
+  const LatePauses::History& late_pauses() const { return late_pauses_; }
+  void after_cancellation(Time now);  // of such a pause, if the move goes on
+  // The guest will be refused if its next pause is late. So that pause waits, this much longer at
+  // most, for rounds that are quick enough for it.
+  void save_last_stop(Duration patience) { last_stop_patience_ = patience; }
+  bool has_quick_rounds() const;
 
   double throttle() const { return throttle_; }  // the share of its time to hold the guest back for
   Duration final_pages_time() const { return final_pages_time_; }  // as last predicted
@@ -60,14 +92,20 @@ class PrecopyPolicy {
  private:
   double check_seconds() const;
   bool is_preparation_stuck(const Round& round);
+  bool saves_last_stop(const Round& round);
+  Step wait_unthrottled();
   Step when_pages_fit(const Round& round);
   Step when_stalled(const Round& round);
+  double hardest_throttle(const Round& round) const;
 
   const DowntimeBudget& budget_;
   const uint64_t memory_bytes_;
+  const double steady_throttle_;
   std::minstd_rand random_;
+  LatePauses::History late_pauses_;
   size_t last_cold_ =
       SIZE_MAX;  // pages in the last round that left out the hot ones; 0 once none may
+  size_t checked_again_ = SIZE_MAX;  // pages, the last time
   Duration final_pages_time_{};
   size_t fewest_left_ = SIZE_MAX;
   int stalled_rounds_ = 0;  // since it last got nearer
@@ -78,6 +116,9 @@ class PrecopyPolicy {
   std::optional<Time> stuck_pass_;  // as Round::preparing_since
   int stuck_passes_ = 0;
   Time back_off_until_{};
+  Duration last_stop_patience_{};
+  std::optional<Time> last_stop_saved_since_;
+  int quick_rounds_ = 0;  // in a row
   bool has_quiesced_again_ = false;
   double throttle_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "move/preparer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "move/verification.h"
 
 namespace gangway::move {
@@ -15,13 +17,19 @@ constexpr size_t kFewPagesOneIn = 16;
 
 }  // namespace
 
-void Preparer::check_ahead() {
-  if (!has_begun_) start(Pass::kCheckOnly);
+void Preparer::check_behind(std::vector<guest::PageRange> chunks) {
+  GANGWAY_CHECK(may_check_behind());
+  behind_ = std::move(chunks);
+  start(Pass::kBehind);
 }
 
-void Preparer::include_destination() {
-  includes_destination_ = true;
-  changed_.notify();
+void Preparer::check_ahead() {
+  if (may_check_behind()) start(Pass::kCheckOnly);
+}
+
+void Preparer::start_over() {
+  ready_until_ = {};
+  is_outdated_ = true;
 }
 
 void Preparer::refresh() {
@@ -35,13 +43,16 @@ void Preparer::quiesce_again() {
 }
 
 void Preparer::start(Pass pass) {
-  has_begun_ = running_ = true;
+  running_ = true;
+  has_begun_ |= pass != Pass::kBehind;
+  is_outdated_ = false;
+  sent_since_pass_ = 0;
   began_ = now();
   if (quiet_ == Quiet::kWanted) quiet_ = Quiet::kUnderWay;
   spawn("preparing a switchover", [this, pass]() -> Task<> {
     if (const auto error = co_await try_await(run_pass(pass))) {
       pages_.fail(*error);
-    } else if (pass == Pass::kFinal && !had_much_to_check() &&
+    } else if (pass == Pass::kFinal && !is_outdated_ && !had_much_to_check() &&
                (budget_.handover_fits() || ++slow_handovers_ > kMaxSlowHandovers)) {
       ready_until_ = now() + kReadyFor;
     }
@@ -54,7 +65,7 @@ void Preparer::start(Pass pass) {
 // both ends would have to read all of them in the pause.
 bool Preparer::had_much_to_check() const {
   return !verifier_.doubt() &&
-         verifier_.pages_read_ahead() > std::max(kFewPages, guest_.pages() / kFewPagesOneIn);
+         verifier_.pages_read_ahead() > std::max(kFewPages, guest_.pages_in_use() / kFewPagesOneIn);
 }
 
 Task<> Preparer::run_pass(Pass pass) {
@@ -65,18 +76,28 @@ Task<> Preparer::run_pass(Pass pass) {
     if (error) throw Error(*error);
   }
   if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "the guest's I/O could not be quiesced");
+  if (pass == Pass::kBehind) co_return co_await mark_stale(verifier_.check_chunks(behind_));
   TaskGroup all;
   all.start(prepare_source());
   all.start(blocking().run([&] { guest_.vmm().departure().get_ready(); }));
   all.start(prepare_destination(pass));
   co_await all.join();
+  spdlog::debug("prepared in {}, with {} pages read: guest={}", format_duration(now() - began_),
+                verifier_.pages_read_ahead(), guest_.name());
 }
 
 Task<> Preparer::quiesce() { budget_.charge_quiet_stop(co_await verifier_.quiesce()); }
 
 Task<> Preparer::prepare_source() {
+  co_await mark_stale(verifier_.check_ahead());
+  has_checked_ = true;
+  co_await guest_.table().prepare_root(Priority::kNormal);
+}
+
+// Marks the pages that the check finds.
+Task<> Preparer::mark_stale(Task<std::vector<PageNumber>> check) {
   const page::PageSet was_stale = guest_.stale();
-  const std::vector<PageNumber> differing = co_await verifier_.check_ahead();
+  const std::vector<PageNumber> differing = co_await std::move(check);
   // Most of them have simply been written meanwhile, which a scan shows.
   if (!differing.empty()) co_await guest_.scan(Priority::kNormal);
   proto::PageCounts& counts = pages_.counts();
@@ -86,12 +107,9 @@ Task<> Preparer::prepare_source() {
     counts.set_found_by_sweep(counts.found_by_sweep() + missed);
     guest_.mark_stale(page);
   }
-  has_checked_ = true;
-  co_await guest_.table().prepare_root(Priority::kNormal);
 }
 
 Task<> Preparer::prepare_destination(Pass pass) {
-  co_await changed_.until([&] { return includes_destination_; });
   proto::Prepare request;
   request.set_check_only(pass == Pass::kCheckOnly);
   const auto prepared = co_await destination_.call<proto::Prepared>(request, 10min);
@@ -114,7 +132,6 @@ Task<bool> Preparer::wait_for_quiet_stop() {
 
 Task<> Preparer::finish() {
   verifier_.set_cancelled(true);
-  include_destination();
   co_await wait_for_pass(Time::max());
   verifier_.set_cancelled(false);
 }

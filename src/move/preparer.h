@@ -21,15 +21,19 @@ class Preparer {
         pages_(pages),
         destination_(destination) {}
 
-  // Starts the first pass, which reads all memory. Only the first call does anything.
+  // Starts a pass that checks only these chunks, which the transfer has left behind. The first
+  // makes the quiet stop, so that the transfer's own reads count from then on. Only if
+  // may_check_behind().
+  void check_behind(std::vector<guest::PageRange> chunks);
+  bool may_check_behind() const { return !running_ && !has_begun_; }
+  // Starts the pass that reads the rest of the memory. Only the first call does anything.
   void check_ahead();
-  // The destination's part of that pass waits for this. It protects the memory there, after which
-  // each page that arrives costs a fault, splits a huge page, and is read once more.
-  void include_destination();
   // Starts a pass towards is_ready(), unless one is running or the last is recent.
   void refresh();
-  void start_over() { ready_until_ = {}; }  // after a cancelled switchover
-  void quiesce_again();                     // in the next pass
+  void start_over();     // the passes so far no longer count
+  void quiesce_again();  // in the next pass
+  // Notes a round that has ended. Returns how many pages the destination may not have checked.
+  size_t note_sent(size_t pages) { return sent_since_pass_ += pages; }
 
   // No pass is running, and one had just ended when the last round began, or has since. Only then
   // may the guest be paused.
@@ -47,13 +51,14 @@ class Preparer {
   const PeerClock& destination_clock() const { return destination_clock_; }
 
  private:
-  enum class Pass { kCheckOnly, kFinal };
+  enum class Pass { kBehind, kCheckOnly, kFinal };
 
   void start(Pass pass);
   bool had_much_to_check() const;
   Task<> run_pass(Pass pass);
   Task<> quiesce();
   Task<> prepare_source();
+  Task<> mark_stale(Task<std::vector<PageNumber>> check);
   Task<> prepare_destination(Pass pass);
 
   guest::LocalGuest& guest_;
@@ -65,9 +70,11 @@ class Preparer {
   enum class Quiet { kWanted, kUnderWay, kDone, kFailed };
   Quiet quiet_ = Quiet::kWanted;
   bool has_begun_ = false;
-  bool includes_destination_ = false;
   bool has_checked_ = false;  // the first check also finds what was written before the move
   bool running_ = false;
+  bool is_outdated_ = false;  // the latest pass
+  std::vector<guest::PageRange> behind_;
+  size_t sent_since_pass_ = 0;
   int slow_handovers_ = 0;
   Time began_{};  // the latest pass
   Time ready_until_{};

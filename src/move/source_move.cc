@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "dedup/tenant_secrets.h"
 #include "move/guest_pages.h"
 #include "move/loading.h"
 #include "move/phase.h"
@@ -19,9 +20,13 @@ using proto::MoveRecord;
 // would take as long again.
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
+// For quick rounds, before a domain's last stop (journal/late-pauses.md).
+constexpr Duration kWaitBesideOthers = 5s;
+constexpr Duration kWaitAlone = 1min;
 constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // In place of kAbortPatience. A move is redirected because its destination is slow.
 constexpr Duration kRedirectPatience = 1min;
+constexpr Duration kBetweenReportsOfFiles = 150ms;
 constexpr Duration kBetweenResumes = 1s;
 // Loading, Finish and the resume take 30 ms on an idle host, and 50 ms on a busy one.
 constexpr Duration kStartOfDomain = 40ms;
@@ -29,13 +34,13 @@ constexpr Duration kStartOfDomain = 40ms;
 }  // namespace
 
 SourceMove::Opened::Opened(guest::LocalGuest& guest, proto::Gang gang,
-                           const proto::OpenedMove& move, Duration max_pause,
+                           const proto::OpenedMove& move, Duration max_pause, double max_slowdown,
                            proto::MoveStats& stats, const Path& directory)
     : gang(std::move(gang)),
       ticket_key(move.ticket_key()),
       budget(max_pause),
       verifier(guest, ordered_doubt(this->gang, move)),
-      departing(guest, budget, stats, directory) {}
+      departing(guest, budget, max_slowdown, stats, directory) {}
 
 SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_guest,
                        proto::MoveOrder order, Path directory, Duration earlier_stops)
@@ -51,19 +56,22 @@ SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_gues
 // ---- The steps
 
 Task<> SourceMove::open() {
-  const proto::Gang gang = co_await host_.member.gang_of_drain(order_.gang());
+  proto::Gang gang = co_await host_.member.gang_of_drain(order_.gang());
   const auto record = co_await ask_to_open(order_);
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {
     throw Error(Error::kConflict, "the ledger would not open the move");
   }
+  if (const std::string tenant(guest_->isolated_tenant()); !tenant.empty())
+    gang = co_await dedup::terms_for(host_.member.permissions(), order_.gang(), tenant);
   if (!guest_->definition().has_libvirt()) handover_.set_life(record->first_instance());
   if (guest_->definition().has_libvirt()) handover_.set_has_move_file();
   const std::chrono::microseconds max_pause(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang.max_pause_us());
   stats_.set_max_pause_us(max_pause.count());
-  opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_, directory_);
+  opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, max_slowdown(),
+                                     stats_, directory_);
   opened_->budget.charge_quiet_stop(earlier_stops_);
   if (guest_->definition().has_libvirt()) opened_->budget.expect_start(kStartOfDomain);
   core_transfers_ = host_.sent_log.open_move(order_);
@@ -82,7 +90,7 @@ Task<> SourceMove::transfer() {
   if (const auto error = co_await try_await(send_pages_and_root())) {
     // The news of a destination's abort may overtake its reason.
     if (failure_ && !redirect_ && precopy_ && precopy_->awaits_destination()) failure_ = error;
-    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
+    abort(*error);
   }
   co_await leaving_early_.join();
   GANGWAY_CHECK(handover_.has_sent_root() || handover_.has_given_up());
@@ -146,7 +154,8 @@ Task<> SourceMove::check_instance() {
     spdlog::error("a broken promise: {} pages had changed unseen by its pause: guest={}", differing,
                   guest_->name());
   }
-  stats_.mutable_pause()->set_pages_wrongly_unread(differing);
+  const uint64_t on_disks = disks != nullptr ? co_await disks->check() : 0;
+  stats_.mutable_pause()->set_pages_wrongly_unread(differing + on_disks);
   advance(phase_, Phase::kHandedOver, Phase::kChecked);
 }
 
@@ -180,6 +189,15 @@ Task<> SourceMove::send_pages_and_root() {
   const Time began = now();
   co_await refuse_if_unmovable();
   PauseForecast forecast = co_await refuse_if_pause_cannot_fit();
+  const auto tell_progress = [this]() -> Task<Duration> {
+    proto::MoveProgress progress;
+    progress.set_id(order_.id());
+    progress.set_share_left(1);
+    add_progress_of_files(progress);
+    if (progress.share_left() < 1) host_.member.tell_progress(progress);
+    co_return kBetweenReportsOfFiles;
+  };
+  if (send_files) co_await with_periodic(send_files(), tell_progress);
   co_await guest_->tracker().start(guest::PageTracker::End::kSource);
   if (guest_->tracker().failure()) forecast = co_await refuse_if_pause_cannot_fit();
   co_await connect(forecast);
@@ -189,12 +207,20 @@ Task<> SourceMove::send_pages_and_root() {
     const int cancelled = stats_.cancelled_pause_us_size();
     const bool is_domain = guest_->definition().has_libvirt();
     const bool may_cancel = cancelled + order_.stops_in_vain() + is_domain < kMaxCancellations;
-    // A domain has only one stop left. If this move aborts, the next gets its hosts to itself.
-    if (is_domain && cancelled > 0 && !may_cancel && !co_await precopy_->await_idle_cores(failure_))
+    const bool is_last_stop = is_domain && !may_cancel;
+    // If such a move aborts before that stop, the next gets its hosts to itself.
+    const bool shares_hosts = is_last_stop && cancelled > 0;
+    if (shares_hosts && !co_await precopy_->await_idle_cores(failure_))
       throw fail(MoveRecord::PAUSE, overrun());
-    if (const auto why_not = co_await precopy_->converge()) throw fail(MoveRecord::PAUSE, *why_not);
+    if (is_last_stop) precopy_->save_last_stop(shares_hosts ? kWaitBesideOthers : kWaitAlone);
+    if (const auto why_not = co_await precopy_->converge()) {
+      throw fail(
+          max_slowdown() < SlowdownMeter::kNoLimit ? MoveRecord::SLOWDOWN : MoveRecord::PAUSE,
+          *why_not);
+    }
+    if (shares_hosts && !precopy_->has_quick_rounds()) throw fail(MoveRecord::PAUSE, overrun());
     const bool worth_keeping = now() - began >= kWorthKeeping || guest_->bytes() >= kGiB;
-    if (co_await switch_over(worth_keeping && may_cancel)) co_return;
+    if (co_await switch_over(may_cancel, worth_keeping)) co_return;
   }
 }
 
@@ -215,44 +241,57 @@ Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
              forecast.refusal(opened_->budget.limit(), opened_->verifier.doubt()));
 }
 
+// The second try outwaits a silence of this host or of either rack, since it waits for the ledger
+// and for a grant. If only the destination is silent, the guest is better off elsewhere.
 Task<> SourceMove::connect(PauseForecast forecast) {
-  connection_ =
-      co_await rack::Pacer::dial(host_.member, order_.destination_rack(), order_.destination(),
-                                 order_.destination_address(), [this] { return !failure_; });
+  const auto dial = [&] {
+    return rack::Pacer::dial(host_.member, order_.destination_rack(), order_.destination(),
+                             order_.destination_address(), [this] { return !failure_; });
+  };
+  if (co_await try_await(dial(), connection_)) {
+    if (!failure_) co_await ask_to_open(order_);
+    if (failure_) throw Error(*failure_);
+    connection_ = co_await dial();
+  }
   pacer_ = rack::Pacer::attach(host_.member, *connection_);
   pacer_->set_move(order_.id());
-  pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), opened_->gang,
-                                                  opened_->ticket_key, host_.member, connection_,
-                                                  core_transfers_, host_.sender_context);
+  pages_ = std::make_shared<transfer::PageSender>(
+      as_source(guest_, opened_->verifier.read_log()), opened_->gang, opened_->ticket_key,
+      host_.member, connection_, core_transfers_, host_.sender_context);
   connection_->state<std::weak_ptr<transfer::PageSender>>() = pages_;
-  const Precopy::Parts parts{*guest_, opened_->departing, opened_->verifier, opened_->budget,
-                             *pages_, *connection_,       *pacer_,           stats_,
-                             host_};
+  const Precopy::Parts parts{*guest_,
+                             opened_->departing,
+                             opened_->verifier,
+                             opened_->budget,
+                             *pages_,
+                             *connection_,
+                             *pacer_,
+                             stats_,
+                             host_,
+                             disks,
+                             add_progress_of_files};
   precopy_ = std::make_unique<Precopy>(parts, order_.id(), label_, forecast);
   if (failure_) throw Error(*failure_);
+  connection_->outwait_silence(true);
+  connection_->on_silence = [this] { precopy_->note_silence(); };
 }
 
 // ---- The pause
 
 // Returns false if the pause would have been too long, and the guest runs again.
-Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
+Task<bool> SourceMove::switch_over(bool may_cancel, bool worth_keeping) {
   if (failure_) throw Error(*failure_);
   advance(phase_, Phase::kPrecopy, Phase::kSwitchover);
-  bool is_paused = false;
-  if (const auto error =
-          co_await try_await(precopy_->approach_pause(keep_move_if_late), is_paused)) {
+  if (const auto error = co_await try_await(precopy_->approach_pause())) {
     opened_->departing.note_may_be_paused();
     throw Error(*error);
   }
-  if (!is_paused) {
-    return_to_precopy(/*pages_were_late=*/true);
-    co_return false;
-  }
   precopy_->set_urgency(AskGrant::PAUSED);
+  if (disks != nullptr) disks->set_paused(true);
   const Time paused_at = opened_->departing.paused_at();
-  // Until a domain's state is saved, libvirt resumes it if this daemon dies.
+  // Until a domain's state is saved, its job's anchor resumes it if this daemon dies.
   if (!guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
-  Switchover switchover(*guest_, opened_->verifier, *pages_, *connection_);
+  Switchover switchover(*guest_, opened_->verifier, *pages_, *connection_, disks);
   if (co_await switchover.stop_and_copy(paused_at, opened_->budget.cancel_at(paused_at))) {
     if (guest_->vmm().departure().has_full_channel()) {
       const Error error(Error::kFailed, "loading its devices would change its memory. {}",
@@ -262,18 +301,24 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
     co_await finalize(switchover);
     co_return true;
   }
-  if (!keep_move_if_late) fail(MoveRecord::PAUSE, overrun());
-  co_await cancel_switchover(switchover);
+  if (!may_cancel) fail(MoveRecord::PAUSE, overrun());
+  co_await cancel_switchover(switchover, worth_keeping);
   co_return false;
 }
 
-Task<> SourceMove::cancel_switchover(Switchover& switchover) {
+Task<> SourceMove::cancel_switchover(Switchover& switchover, bool worth_keeping) {
   DowntimeBudget& budget = opened_->budget;
+  const Time paused_at = opened_->departing.paused_at();
+  connection_->outwait_silence(!failure_);
   co_await opened_->departing.resume();
   precopy_->set_urgency(AskGrant::CATCHING_UP);
   co_await switchover.wind_down();
   *stats_.mutable_pause() = switchover.stats();
   log_pause();
+  const bool was_silent = connection_->last_silent_at() > paused_at;
+  if (!worth_keeping && !was_silent && switchover.was_answered())
+    fail(MoveRecord::PAUSE, overrun());
+  if (!was_silent) precopy_->after_late_pause(switchover.work_of_writes());
   const bool read_was_slow = switchover.slow_read() > budget.limit() / 2;
   if (read_was_slow && ++slow_reads_ > kMaxSlowReads) {
     host_.full_reads.last_slow(guest_->instance()) = {switchover.slow_read(), budget.limit(),
@@ -283,8 +328,8 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   if (opened_->departing.is_paused()) {
     fail(MoveRecord::FAULT, Error(Error::kFailed, "the guest could not be resumed"));
   }
-  // No throttle can shorten a read, which also takes the cores from the final pages.
-  return_to_precopy(switchover.pages_were_late() && !read_was_slow);
+  // No throttle can shorten a silence, or a read, which also takes the cores from the final pages.
+  return_to_precopy(switchover.pages_were_late() && !read_was_slow && !was_silent);
 }
 
 void SourceMove::return_to_precopy(bool pages_were_late) {
@@ -294,6 +339,7 @@ void SourceMove::return_to_precopy(bool pages_were_late) {
   stats_.clear_pause_us();
   opened_->budget.after_cancellation(pages_were_late);
   precopy_->after_cancellation();
+  if (disks != nullptr) disks->set_paused(false);
   advance(phase_, Phase::kSwitchover, Phase::kPrecopy);
 }
 
@@ -310,6 +356,7 @@ Task<> SourceMove::finalize(Switchover& switchover) {
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
   times.set_quiet_stop_us(to_microseconds(opened_->budget.quiet_stops()));
   const auto let_go = [&]() -> Task<> {
+    if (disks != nullptr) co_await disks->send_last_round(deadline);
     if (before_root) co_await before_root();
     if (!handover_.mark_root_sent()) throw Error(*failure_);
   };
@@ -326,13 +373,20 @@ Task<> SourceMove::finalize(Switchover& switchover) {
     // Each such refusal costs the guest a pause, so only a few other hosts are tried.
     if (error.kind() == Error::kNoRoom && guest_->definition().has_libvirt())
       fail(MoveRecord::HANDOVER_UNDONE, error);
-    if (now() >= deadline) fail(MoveRecord::PAUSE, overrun());
+    if (now() >= deadline) {
+      precopy_->after_late_pause(switchover.work_of_writes());
+      fail(MoveRecord::PAUSE, overrun());
+    }
     throw;
   }
 }
 
 void SourceMove::log_pause() const {
   spdlog::debug("a pause's times were {}: {}", stats_.pause().ShortDebugString(), label_);
+}
+
+double SourceMove::max_slowdown() const {
+  return order_.has_max_slowdown() ? order_.max_slowdown() : SlowdownMeter::kNoLimit;
 }
 
 Error SourceMove::overrun() const {
@@ -344,6 +398,10 @@ Error SourceMove::overrun() const {
 
 void SourceMove::cancel(std::string reason) {
   fail(MoveRecord::CANCELLED, Error(Error::kConflict, "{}", reason));
+}
+
+void SourceMove::abort(const Error& error) {
+  fail(error.kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, error);
 }
 
 bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
@@ -381,16 +439,18 @@ Error SourceMove::fail(MoveRecord::AbortCause abort_cause, const Error& error) {
   handover_.give_up(abort_cause, error.what());
   if (!failure_) failure_ = error;
   if (pages_) pages_->fail(error);
+  if (connection_) connection_->outwait_silence(false);
   return *failure_;
 }
 
 void SourceMove::close_stats() {
   if (opened_->departing.is_paused() && stats_.pause_us() == 0) opened_->departing.record_pause();
   if (pages_) {
-    *stats_.mutable_pages() = pages_->counts();
+    stats_.mutable_pages()->MergeFrom(pages_->counts());
     stats_.set_saw_failure(pages_->saw_failure());
     stats_.set_uplink_wait_us(to_microseconds(pacer_->waited()));
   }
+  if (count_files) count_files(*stats_.mutable_pages());
   if (was_redirected_) {
     spdlog::info("redirected to {}: {}", redirect_->order.destination(), label_);
   } else if (decision_ == RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {

@@ -33,6 +33,10 @@ class SourceMove {
 
   bool has_opened() const { return phase_ != Phase::kOpening; }
   void cancel(std::string reason);
+  void abort(const Error& error);
+  void check_not_failed() const {
+    if (failure_) throw Error(*failure_);
+  }
   // Makes the move end soon, with the successor open in the ledger if that allows it. Returns
   // false, and does nothing, unless the move is in its pre-copy.
   bool redirect(std::shared_ptr<Redirect> redirect);
@@ -41,6 +45,11 @@ class SourceMove {
   proto::ChangeGuest::OpenMove domain;
   // Optional. It is asked once the move is open, and returns why the guest must stay, if it must.
   std::function<Task<std::string>()> ask_for_veto;
+  // Optional. The first runs before any memory is sent, and the second when the move has ended.
+  std::function<Task<>()> send_files;
+  std::function<void(proto::PageCounts&)> count_files;
+  std::function<void(proto::MoveProgress&)> add_progress_of_files = [](auto&) {};
+  LeavingDisks* disks = nullptr;  // optional: those of the files that the guest writes
   // Optional. It runs in the pause, just before the root is sent. If it throws, the move is
   // aborted.
   std::function<Task<>()> before_root;
@@ -61,7 +70,7 @@ class SourceMove {
   // What the move has from the moment that it is open.
   struct Opened {
     Opened(guest::LocalGuest& guest, proto::Gang gang, const proto::OpenedMove& move,
-           Duration max_pause, proto::MoveStats& stats, const Path& directory);
+           Duration max_pause, double max_slowdown, proto::MoveStats& stats, const Path& directory);
 
     const proto::Gang gang;
     const std::string ticket_key;
@@ -77,14 +86,15 @@ class SourceMove {
   Task<> refuse_if_unmovable();
   Task<PauseForecast> refuse_if_pause_cannot_fit();
   Task<> connect(PauseForecast forecast);
-  Task<bool> switch_over(bool keep_move_if_late);
-  Task<> cancel_switchover(Switchover& switchover);
+  Task<bool> switch_over(bool may_cancel, bool worth_keeping);
+  Task<> cancel_switchover(Switchover& switchover, bool worth_keeping);
   void return_to_precopy(bool pages_were_late);
   Task<> finalize(Switchover& switchover);
   Task<> stop_awaiting_destination();
   Task<bool> let_pages_arrive(Duration patience);
   Task<> open_successor();
   void log_pause() const;
+  double max_slowdown() const;
   Error overrun() const;
   Error fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);  // returns the first
   void close_stats();

@@ -4,6 +4,8 @@
 
 namespace gangway::move {
 
+constexpr Duration kLookForSilence = 50ms;
+
 Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   began_ = paused_at;
   const auto pause = [&] {
@@ -24,13 +26,17 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
     TaskGroup both;
     both.start(check_destination(deadline));
     both.start(send_final_pages());
+    if (disks_ != nullptr) both.start(disks_->send_in_pause());
     failure_ = co_await try_await(both.join());
     if (phase_ == Phase::kCopying) phase_ = Phase::kCopied;
     changed_.notify();
   });
-  co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
+  // The limit may be longer than the failure timeout.
+  while (phase_ != Phase::kCopied && now() < deadline && !destination_.is_silent())
+    co_await changed_.wait(std::min(deadline, now() + kLookForSilence));
   // The devices may go on once they are saved, so no page may be read after that.
   if (phase_ == Phase::kCopied && !failure_ && now() < deadline) {
+    destination_.outwait_silence(false);
     failure_ = co_await try_await(save_device_state(deadline));
   }
 
@@ -46,10 +52,15 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
 }
 
 // QEMU needs some milliseconds from the stop of the processors until its devices are held still.
-// The scan after that shows whatever they have written meanwhile.
+// The scan after that shows whatever they have written meanwhile. A longer scan would delay it.
 Task<> Switchover::send_while_stopping() {
-  if (!has_stopped_) co_await guest_.scan(Priority::kUrgent);
-  early_pages_ = co_await pages_.send([&](PageNumber) { return !has_stopped_; });
+  constexpr Duration kShortestStop = 5ms;
+  if (!has_stopped_ && guest_.tracker().fastest_scan() < kShortestStop)
+    co_await guest_.scan(Priority::kUrgent);
+  co_await pages_.send([&](PageNumber) {
+    early_pages_ += !has_stopped_;  // at once, since the scan may end before all are offered
+    return !has_stopped_;
+  });
   co_await pages_.all_accepted();
 }
 
@@ -62,6 +73,12 @@ void Switchover::count_from(Time paused_at) {
   stats_.set_source_read_us(shifted(stats_.source_read_us()));
   stats_.set_destination_read_us(shifted(stats_.destination_read_us()));
   stats_.set_state_saved_us(shifted(stats_.state_saved_us()));
+}
+
+PrecopyPolicy::LatePause Switchover::work_of_writes() const {
+  return {.final_pages = stats_.final_pages() + unseen_pages_,
+          .pages_to_read = pages_to_read_,
+          .took = writes_done_after_};
 }
 
 Task<> Switchover::wind_down() {
@@ -79,7 +96,7 @@ Task<> Switchover::cancel_at_destination(Duration limit) {
     const Duration read = std::min<uint64_t>(reply.read_us(), to_microseconds(limit)) * 1us;
     if (was_awaited) slow_read_ = std::max(slow_read_, read);
   };
-  co_await try_await(cancel());
+  was_answered_ = !co_await try_await(cancel());
 }
 
 Task<> Switchover::check_destination(Time deadline) {
@@ -111,6 +128,7 @@ Task<> Switchover::send_final_pages() {
   const auto send_dirty_pages = [&]() -> Task<> {
     stats_.set_scanned_us(elapsed_us());
     stats_.set_final_pages(early_pages_ + pages_.count_due());
+    if (!verifier_.doubt()) pages_to_read_ = verifier_.pages_to_read_in_pause();
     co_await send_due_pages();
     co_await pages_.all_accepted();
     pages_were_late_ = phase_ == Phase::kCancelled;
@@ -133,7 +151,11 @@ Task<> Switchover::send_final_pages() {
   for (const PageNumber page : differing) guest_.mark_stale(page);
   if (phase_ == Phase::kCancelled) co_return;
   pages_.counts().set_found_by_sweep(pages_.counts().found_by_sweep() + differing.size());
+  unseen_pages_ = differing.size();
   co_await send_due_pages();
+  // A read of all memory takes as long whatever the guest has written.
+  const bool ended_with_full_read = verifier_.doubt() && differing.empty();
+  writes_done_after_ = ended_with_full_read ? stats_.pages_sent_us() * 1us : now() - began_;
 }
 
 Task<> Switchover::send_due_pages() {

@@ -31,11 +31,11 @@ proto::Verification bounded(const proto::Verification& verification) {
 Task<bool> matches_root(guest::LocalGuest& instance, const proto::UncommittedMove& move) {
   if (move.device_state_digest().size() != sizeof(page::Digest)) co_return false;
   const Semaphore::Permit permit = co_await instance.lock();
-  const auto pages = guest::numbers_in({0, static_cast<PageNumber>(instance.pages())});
+  co_await compute().run([&] { instance.memory().look_at_mappings(); });
+  const auto pages = page::members_of((co_await instance.survey_use(compute())).as_set());
   co_await instance.rehash(pages, compute(), Priority::kNormal);
-  const page::Digest root = co_await instance.table().root_with_digest(
-      load<page::Digest>(as_bytes(move.device_state_digest()).data()), Priority::kNormal);
-  co_return as_text(root.bytes) == move.root();
+  co_return co_await instance.table().has_stored_root(
+      move.root(), load<page::Digest>(as_bytes(move.device_state_digest()).data()));
 }
 
 }  // namespace gangway::move

@@ -70,6 +70,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The same, for much longer: TCP's timer doubles with each loss. It is for as long as somebody
   // else would tell of a peer whose daemon has frozen, which looks the same from here.
   void set_patient(bool is_patient) { is_patient_ = is_patient; }
+  // Keeps it open for kOutwaitedTimeouts while the peer is silent, and when a grant expires. Its
+  // unsent bytes are held back meanwhile, and need no grants.
+  void outwait_silence(bool outwaits) { outwaits_silence_ = outwaits; }
+  // For the last failure timeout, nothing has come from the peer's daemon. It is *silent* if that
+  // would have closed a connection that does not outwait it.
+  bool is_unheard() const { return is_unheard_; }
+  bool is_silent() const { return is_silent_; }
+  Time last_silent_at() const { return last_silent_at_; }
   bool is_open() const { return !close_reason_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();
@@ -92,6 +100,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::function<void(Connection&)> on_load;
   // Called when the peer has left a ping unanswered, well before the timeout.
   std::function<void()> on_peer_quiet;
+  // Called when is_silent() has changed.
+  std::function<void()> on_silence;
   // Called now and then while it carries more than its lanes should.
   std::function<void(Connection&)> on_busy;
   size_t held_bytes() const { return reader_.held_bytes() + answering_bytes_ + backlog(); }
@@ -119,7 +129,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void note_load(size_t bytes);
   void note_traffic(size_t bytes);
   Task<> monitor_peer();
-  Task<> close_when_a_grant_expires();
+  void set_silent(bool is_silent);
+  Task<> keep_within_grants();
   std::vector<std::shared_ptr<Connection>> with_lanes();  // the first connection and its lanes
   void run_until_closed(Task<> task);
 
@@ -131,6 +142,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   CondVar closed_;
   bool expects_congestion_ = false;
   bool is_patient_ = false;
+  bool outwaits_silence_ = false;
+  bool is_unheard_ = false;
+  bool is_silent_ = false;
+  Time last_silent_at_{};
 
   std::vector<std::shared_ptr<Connection>> lanes_;
   std::weak_ptr<Connection> first_;  // if this is a lane

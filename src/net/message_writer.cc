@@ -6,10 +6,11 @@ namespace gangway::net {
 namespace {
 
 // A frame of pages fits, even uncompressed. Otherwise its last bytes would cost a second grant.
-constexpr size_t kMaxChunkBytes = kMiB + 64 * kKiB;
+constexpr size_t kFrameBytes = kMiB + 32 * kKiB;
+// Where the cap has room, a large pull's reply takes one grant and one trip to its worker.
+constexpr size_t kPullBytes = 4 * kFrameBytes;
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
 constexpr size_t kMaxGrantsInFlight = 12;
-constexpr size_t kMaxBytesInGrant = kMiB + 32 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
 constexpr Duration kRelaxedDeliveryCheck = 10ms;
 constexpr Duration kRenewAfter = 500ms;
@@ -19,15 +20,16 @@ constexpr Duration kRenewAgain = 100ms;  // after a failure
 // exceeded.
 class WireCost {
  public:
-  explicit WireCost(size_t segment_size)
-      : factor_((1 + double{TlsStream::kRecordOverhead} / TlsStream::kRecordSize) *
-                (1 + double{kPacketHeaders} / segment_size)) {}
-  size_t of(size_t bytes) const { return static_cast<size_t>(bytes * factor_) + kFixed + 1; }
-  size_t covered_by(size_t wire) const { return wire > kFixed ? (wire - kFixed) / factor_ : 0; }
+  explicit WireCost(const TcpInfo& tcp)
+      : factor_((1 + double{TlsSocket::kRecordOverhead} / TlsSocket::kRecordSize) *
+                (1 + static_cast<double>(tcp.packet_headers) / tcp.segment_size)),
+        fixed_(sizeof(uint32_t) + TlsSocket::kRecordOverhead + tcp.packet_headers) {}
+  size_t of(size_t bytes) const { return static_cast<size_t>(bytes * factor_) + fixed_ + 1; }
+  size_t covered_by(size_t wire) const { return wire > fixed_ ? (wire - fixed_) / factor_ : 0; }
 
  private:
-  static constexpr size_t kFixed = sizeof(uint32_t) + TlsStream::kRecordOverhead + kPacketHeaders;
   double factor_;
+  size_t fixed_;
 };
 
 }  // namespace
@@ -52,11 +54,14 @@ Task<> MessageWriter::run() {
     if (backlog_ == 0) {
       co_await queued_.wait();
     } else if (!pacer_) {
-      co_await stream_.send(take_chunk(std::min(backlog_, kMaxChunkBytes)));
-      if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
+      const bool has_worker = stream_.has_worker();
+      co_await stream_.send(take_chunk(std::min(backlog_, has_worker ? kPullBytes : kFrameBytes)));
+      if (backlog_ > 0 && !has_worker) co_await sleep(0s);  // the other connections' turn
+    } else if (is_held_back_) {
+      co_await grants_changed_.wait();
     } else if (grants_.count() >= kMaxGrantsInFlight) {
       co_await grants_changed_.wait(now() + kDeliveryCheck);
-      if (!closed_) grants_.report(stream_.tcp_info(), *pacer_);
+      if (!closed_) grants_.report(stream_.socket().tcp_info(), *pacer_);
     } else {
       co_await write_granted();
     }
@@ -64,19 +69,18 @@ Task<> MessageWriter::run() {
 }
 
 Task<> MessageWriter::write_granted() {
-  const WireCost cost(stream_.tcp_info().segment_size);
+  const WireCost cost(stream_.socket().tcp_info());
   // A grant counts against the cap until it has been delivered, so it should not wait for TCP.
-  const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, kMaxBytesInGrant)));
+  const size_t most = pacer_->is_relaxed() ? kPullBytes : kFrameBytes;
+  const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, most)));
   grants_.note_granted(granted);
+  if (is_peer_silent_) hold_back();
   grants_changed_.notify();
-  for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && !closed_;) {
-    const size_t size = std::min(left, kMaxChunkBytes - sizeof(uint32_t));
+  if (const size_t size = std::min(backlog_, cost.covered_by(granted)); size > 0 && !closed_)
     co_await stream_.send(take_chunk(size));
-    left -= size;
-  }
   expecting_.notify();  // or a dead peer would hold its grants until TCP gives up
-  grants_.note_sent(stream_.bytes_encrypted());
-  grants_.report(stream_.tcp_info(), *pacer_);
+  grants_.note_sent(stream_.socket().bytes_encrypted());
+  grants_.report(stream_.socket().tcp_info(), *pacer_);
   grants_changed_.notify();
 }
 
@@ -95,11 +99,7 @@ std::vector<Buffer> MessageWriter::take_chunk(size_t size) {
   return pieces;
 }
 
-void MessageWriter::signal(Signal signal) {
-  if (closed_ || stream_.congested()) return;
-  stream_.write(bytes_of(signal));
-  stream_.flush();
-}
+void MessageWriter::signal(Signal signal) { stream_.send_if_idle(bytes_of(signal)); }
 
 void MessageWriter::close() {
   closed_ = true;
@@ -116,14 +116,45 @@ Task<> MessageWriter::follow_delivery() {
       co_await grants_changed_.wait();
     } else {
       co_await sleep(pacer_->is_relaxed() ? kRelaxedDeliveryCheck : kDeliveryCheck);
-      if (!closed_ && grants_.report(stream_.tcp_info(), *pacer_)) grants_changed_.notify();
+      if (!closed_ && grants_.report(stream_.socket().tcp_info(), *pacer_))
+        grants_changed_.notify();
     }
   }
 }
 
+void MessageWriter::hold_back() {
+  if (closed_ || !pacer_) return;
+  if (!std::exchange(is_held_back_, true)) stream_.socket().hold_back(true);
+  grants_.give_back(*pacer_);
+  grants_changed_.notify();
+}
+
+void MessageWriter::set_peer_silent(bool is_silent) {
+  is_peer_silent_ = is_silent;
+  is_silent ? hold_back() : grants_changed_.notify();
+}
+
+Task<> MessageWriter::pay_for_held_bytes() {
+  while (!closed_) {
+    if (!is_held_back_ || is_peer_silent_) {
+      co_await grants_changed_.wait();
+    } else if (grants_.ungranted_bytes() > 0) {
+      const size_t granted = co_await pacer_->acquire(grants_.ungranted_bytes());
+      grants_.note_granted_again(granted, *pacer_);
+      is_peer_silent_ ? hold_back() : grants_changed_.notify();
+    } else {
+      is_held_back_ = false;
+      stream_.socket().hold_back(false);
+      grants_changed_.notify();
+    }
+  }
+}
+
+// Grants for bytes that are still held back are not renewed. If several streams each had a part of
+// what they need, they could otherwise keep all that the uplink lets senders hold.
 Task<> MessageWriter::renew_grants(Duration lifetime) {
   for (Time renewed{};;) {
-    co_await grants_changed_.until([&] { return closed_ || grants_.undelivered_bytes() > 0; });
+    co_await grants_changed_.until([&] { return closed_ || grants_.granted_bytes() > 0; });
     if (closed_) co_return;
     const Time valid_from = std::max(renewed, grants_.oldest());
     const Time asked = now();
@@ -131,10 +162,10 @@ Task<> MessageWriter::renew_grants(Duration lifetime) {
       co_await sleep(valid_from + kRenewAfter - asked);
     } else if (asked >= valid_from + lifetime) {
       // If this daemon has been stopped, the kernel may have delivered them meanwhile.
-      if (!grants_.report(stream_.tcp_info(), *pacer_)) co_return;
+      if (!grants_.report(stream_.socket().tcp_info(), *pacer_) || is_held_back_) co_return;
       grants_changed_.notify();
-    } else if (co_await try_await(pacer_->renew(grants_.undelivered_bytes(), grants_.oldest(),
-                                                valid_from + lifetime))) {
+    } else if (is_held_back_ ||
+               co_await try_await(pacer_->renew(grants_.granted_bytes(), valid_from + lifetime))) {
       co_await sleep(std::min(kRenewAgain, valid_from + lifetime - now()));
     } else {
       renewed = asked;

@@ -18,9 +18,15 @@ class MessageWriter {
   void pace_with(std::shared_ptr<Pacer> pacer) { pacer_ = std::move(pacer); }
   void close();  // closes the pacer too
 
-  // Both run until it is closed. The second is needed once it is paced.
+  // Holds back the bytes that the kernel has yet to deliver, and returns their grants. They go on
+  // once the peer is not silent, and they have been granted again. Only if it is paced.
+  void hold_back();
+  void set_peer_silent(bool is_silent);
+
+  // These run until it is closed. All but the first are needed once it is paced.
   Task<> run();
   Task<> follow_delivery();
+  Task<> pay_for_held_bytes();
   Task<> renew_grants(Duration lifetime);  // the same, but it also returns when a grant has expired
 
   const std::shared_ptr<Pacer>& pacer() const { return pacer_; }
@@ -42,6 +48,8 @@ class MessageWriter {
   TlsStream& stream_;
   CondVar& expecting_;
   bool closed_ = false;
+  bool is_peer_silent_ = false;
+  bool is_held_back_ = false;
   std::deque<Unsent> queue_;
   size_t backlog_ = 0;
   CondVar queued_;

@@ -7,8 +7,9 @@
 
 namespace gangway::net {
 
-// A grant is a lease. A connection is closed, and so discards its unsent bytes, if their grant has
-// not been renewed for this long. It allows for a leader to be found silent, and to be replaced.
+// A grant is a lease. A connection discards its unsent bytes, or holds them back, if their grant
+// has not been renewed for this long. It allows for a leader to be found silent, and to be
+// replaced.
 constexpr Duration grant_lifetime(Duration failure_timeout) { return failure_timeout + 2s; }
 
 // Limits a connection's sending to what the uplinks on its path allow.
@@ -21,9 +22,9 @@ class Pacer {
   // Reports that the peer has acknowledged `bytes` more of the acquired bytes. `extra` bytes were
   // sent without permission, as retransmissions. `returned` bytes came from the peer.
   virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
-  // Has the grants of so many undelivered bytes renewed, the oldest of which was acquired at
-  // `granted_at`. Throws Error if that has not been done by the deadline.
-  virtual Task<> renew(size_t /*bytes*/, Time /*granted_at*/, Time /*deadline*/) { co_return; }
+  // Has the grants of so many undelivered bytes renewed. Throws Error if that has not been done by
+  // the deadline.
+  virtual Task<> renew(size_t /*bytes*/, Time /*deadline*/) { co_return; }
   // Nothing more will be sent. Ends any acquire().
   virtual void close() = 0;
   // The share of the cap that nobody was using at the last acquire().
@@ -40,9 +41,14 @@ class GrantsInFlight {
   // Tells the pacer what the kernel has delivered or sent again. Returns whether there was any.
   bool report(const TcpInfo& kernel, Pacer& pacer);
 
-  size_t count() const { return grants_.size(); }  // of those that the kernel has
-  size_t undelivered_bytes() const;
-  Time oldest() const { return (grants_.empty() ? unsent_ : grants_.front()).granted_at; }
+  // For bytes that are held back. The first returns all grants, and the second replaces some.
+  void give_back(Pacer& pacer);
+  void note_granted_again(size_t bytes, Pacer& pacer);
+  size_t ungranted_bytes() const { return ungranted_; }
+
+  size_t count() const { return grants_.size(); }      // of those that the kernel has
+  size_t granted_bytes() const;                        // and not yet delivered
+  Time oldest() const;                                 // when the first of those was granted
   uint64_t wire_bytes() const { return wire_bytes_; }  // all that has been granted or charged
 
  private:
@@ -54,6 +60,8 @@ class GrantsInFlight {
 
   std::deque<Grant> grants_;
   Grant unsent_;
+  size_t ungranted_ = 0;  // of their bytes
+  Time granted_again_at_{};
   uint64_t acknowledged_ = 0;
   Time overdue_at_{};  // unless more is acknowledged by then
   uint64_t wire_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "net/address.h"
 #include "net/network.h"
 
 namespace gangway::net {
@@ -48,9 +49,8 @@ std::shared_ptr<Lookup> look_up(const std::string& address, const std::string& p
 }  // namespace
 
 Task<asio::ip::tcp::endpoint> resolve(std::string address, std::string peer, Duration allowed) {
-  boost::system::error_code is_name;
-  asio::ip::make_address_v4(address.substr(0, address.rfind(':')), is_name);
-  if (!is_name) co_return parse_address(address);
+  if (const auto parts = split_address(address); parts && ip_in(parts->host))
+    co_return parse_address(address);
   const std::shared_ptr<Lookup> lookup = look_up(address, peer);
   if (!co_await lookup->ended.until([&] { return lookup->has_ended; }, now() + allowed))
     throw Error(Error::kUnknown, "looking up {:.80}: no answer", address);

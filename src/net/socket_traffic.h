@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -7,9 +8,11 @@ namespace gangway::net {
 
 // What one TCP connection of this machine has carried, with headers and acknowledgements.
 struct SocketTraffic {
+  using Ip = std::array<uint8_t, 16>;  // an IPv4 address is mapped, as in ::ffff:10.0.0.1
+
   uint64_t id = 0;
-  uint32_t local_ip = 0;  // in the host's byte order
-  uint32_t peer_ip = 0;
+  Ip local_ip{};
+  Ip peer_ip{};
   uint16_t local_port = 0;
   uint16_t peer_port = 0;
   uint64_t sent = 0;

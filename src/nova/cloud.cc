@@ -79,7 +79,7 @@ Task<std::vector<ServerGroup>> Cloud::server_groups() {
 }
 
 Task<> Cloud::migrate(std::string uuid, std::string host) {
-  const Json body{{"os-migrateLive", {{"host", host}, {"block_migration", false}}}};
+  const Json body{{"os-migrateLive", {{"host", host}, {"block_migration", "auto"}}}};
   co_await session_.call(kNova, "POST", "/servers/" + escaped(uuid) + "/action", body);
 }
 
@@ -89,7 +89,7 @@ Task<std::vector<Migration>> Cloud::live_migrations(std::string uuid) {
   std::vector<Migration> migrations;
   for (const Json& each : reply.at("migrations")) {
     migrations.push_back({each.at("id"), text_at(each, "uuid"), text_at(each, "source_compute"),
-                          text_at(each, "status")});
+                          text_at(each, "status"), !text_at(each, "dest_compute").empty()});
   }
   std::ranges::sort(migrations, std::greater(), &Migration::id);
   co_return migrations;

@@ -22,6 +22,7 @@ struct Provider {
 struct Migration {
   int64_t id = 0;
   std::string uuid, source, status;
+  bool is_scheduled = true;  // Nova's conductor has given it to its source
 
   bool has_ended() const {
     return status == "completed" || status == "error" || status == "failed" ||

@@ -9,7 +9,10 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <boost/url.hpp>
+#if BOOST_VERSION < 108200  // later releases have it in a library
 #include <boost/url/src.hpp>
+#endif
 
 namespace gangway::nova {
 namespace {
@@ -22,7 +25,7 @@ constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReplyTimeout = 20s;
 constexpr size_t kMaxReplyBytes = 64 * kMiB;
 constexpr int kPacedWindow = 16 * kKiB;  // those of all open calls fit in a control host's reserve
-constexpr size_t kBytesToClose = 2 * net::kPacketHeaders;  // each way, after the last count
+constexpr size_t kBytesToClose = 2 * net::kIpv6PacketHeaders;  // each way, after the last count
 
 Task<> connect(Stream& stream, const Endpoint& to, bool is_paced) {
   boost::system::error_code is_a_name;

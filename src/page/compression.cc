@@ -3,6 +3,7 @@
 #include <lz4.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -23,21 +24,39 @@ ZSTD_CCtx* fresh_compressor() {
   return context.get();
 }
 
-Buffer compress_with_lz4(const Buffer& plain) {
-  if (plain.size() <= 2 || plain.size() > LZ4_MAX_INPUT_SIZE) return plain;
-  const Buffer packed(plain.size() - 1);
-  packed.data()[0] = kLz4Mark;
+// These four return the packed size, or 0 if that would not be shorter.
+size_t pack_with_lz4(Bytes plain, MutableBytes into) {
+  if (plain.size() <= 2 || plain.size() > LZ4_MAX_INPUT_SIZE) return 0;
+  into[0] = kLz4Mark;
   const int size = LZ4_compress_default(
-      reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(packed.data() + 1),
-      static_cast<int>(plain.size()), static_cast<int>(packed.size() - 1));
-  return size > 0 ? packed.slice(0, 1 + size) : plain;
+      reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(&into[1]),
+      static_cast<int>(plain.size()), static_cast<int>(plain.size() - 2));
+  return size > 0 ? 1 + size : 0;
 }
 
-Buffer without_zero_bytes(const Buffer& plain) {
-  const Buffer packed(1 + room_to_drop_zero_bytes(plain.size()));
-  packed.data()[0] = kZeroBytesMark;
-  const size_t size = 1 + drop_zero_bytes(plain.span(), packed.span().subspan(1));
-  return size < plain.size() ? packed.slice(0, size) : plain;
+size_t pack_without_zero_bytes(Bytes plain, MutableBytes into) {
+  into[0] = kZeroBytesMark;
+  const size_t size = 1 + drop_zero_bytes(plain, into.subspan(1));
+  return size < plain.size() ? size : 0;
+}
+
+// Level 1 looks for matches of 6 or 7 bytes. Memory has many of 5, which cost no more to find.
+size_t pack_with_zstd(Bytes plain, MutableBytes into) {
+  ZSTD_CCtx* const context = fresh_compressor();
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 5);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, 14);
+  const size_t size =
+      ZSTD_compress2(context, into.data(), plain.size() - 1, plain.data(), plain.size());
+  return ZSTD_isError(size) ? 0 : size;
+}
+
+size_t pack(Bytes plain, Effort effort, MutableBytes into) {
+  GANGWAY_CHECK(into.size() >= room_to_compress(plain.size()));
+  if (effort == Effort::kNone || plain.empty()) return 0;
+  if (effort == Effort::kLeast && plain.size() % kLineBytes == 0)
+    return pack_without_zero_bytes(plain, into);
+  return effort == Effort::kCore ? pack_with_zstd(plain, into) : pack_with_lz4(plain, into);
 }
 
 Error does_not_decompress(Bytes packed, Bytes plain) {
@@ -55,24 +74,24 @@ void decompress_with_lz4(Bytes packed, MutableBytes plain) {
 
 }  // namespace
 
+size_t room_to_compress(size_t plain) { return 1 + room_to_drop_zero_bytes(plain); }
+
 Buffer compress(const Buffer& plain, Effort effort) {
-  if (effort == Effort::kNone || plain.empty()) return plain;
-  if (effort == Effort::kLeast && plain.size() % kLineBytes == 0) return without_zero_bytes(plain);
-  if (effort != Effort::kCore) return compress_with_lz4(plain);
-  // Level 1 looks for matches of 6 or 7 bytes. Memory has many of 5, which cost no more to find.
-  ZSTD_CCtx* const context = fresh_compressor();
-  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 5);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, 14);
-  const Buffer packed(plain.size() - 1);
-  const size_t size =
-      ZSTD_compress2(context, packed.data(), packed.size(), plain.data(), plain.size());
-  return ZSTD_isError(size) ? plain : packed.slice(0, size);
+  if (effort == Effort::kNone) return plain;
+  const Buffer packed(room_to_compress(plain.size()));
+  const size_t size = pack(plain.span(), effort, packed.span());
+  return size > 0 ? packed.slice(0, size) : plain;
 }
 
-Buffer decompress(const Buffer& packed, size_t size) {
+size_t compress_into(Bytes plain, Effort effort, MutableBytes into) {
+  if (const size_t size = pack(plain, effort, into)) return size;
+  std::ranges::copy(plain, into.begin());
+  return plain.size();
+}
+
+Buffer decompress(const Buffer& packed, size_t size, const Buffer& room) {
   if (packed.size() == size) return packed;
-  Buffer plain(size);
+  Buffer plain = size <= room.size() ? room.slice(0, size) : Buffer(size);
   const uint8_t mark = packed.empty() ? 0 : packed.data()[0];
   if (mark == kZeroBytesMark) {
     if (!restore_zero_bytes(packed.span().subspan(1), plain.span()))

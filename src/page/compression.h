@@ -16,8 +16,12 @@ enum class Effort {
 // other data. Any thread.
 Buffer compress(const Buffer& plain, Effort effort);
 
-// `size` is the plain one. Throws Error::kCorrupt.
-Buffer decompress(const Buffer& packed, size_t size);
+// The same into a place that has that room. Returns how much of it is used.
+size_t compress_into(Bytes plain, Effort effort, MutableBytes into);
+size_t room_to_compress(size_t plain);
+
+// `size` is the plain one. The result may be a part of `room`. Throws Error::kCorrupt.
+Buffer decompress(const Buffer& packed, size_t size, const Buffer& room = {});
 
 // A zstd frame of the bytes that follow the first `prefix_bytes`, which it may refer to.
 Buffer compress_with_prefix(Bytes both, size_t prefix_bytes, int zstd_level);

@@ -176,9 +176,16 @@ Fingerprinter::Fingerprinter(uint64_t seed, uint32_t fingerprint_bytes)
       mask_(~uint64_t{0} >> (64 - 8 * std::clamp(fingerprint_bytes, 1U, 8U))),
       mark_(hash_text("", seed) & ~mask_) {}
 
+Fingerprinter Fingerprinter::keyed(uint64_t tenant_secret) const {
+  const std::string text = fmt::format("{:016x} {:016x}", tenant_secret, seed_);
+  Fingerprinter result = *this;
+  result.key_ = load<uint64_t>(sha256(as_bytes(text)).bytes.data());
+  return result;
+}
+
 Fingerprint Fingerprinter::operator()(const Digest& digest) const {
   return completed(
-      std::max<Fingerprint>(1, XXH3_64bits_withSeed(&digest, sizeof digest, seed_) & mask_));
+      std::max<Fingerprint>(1, XXH3_64bits_withSeed(&digest, sizeof digest, key_) & mask_));
 }
 
 uint64_t hash_text(std::string_view text, uint64_t seed) {

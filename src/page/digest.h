@@ -61,19 +61,20 @@ class Fingerprinter {
   // Pages whose fingerprints collided are offered again under the next `attempt`.
   Fingerprinter(uint64_t gang_secret, uint32_t fingerprint_bytes, std::string_view isolated_tenant,
                 uint32_t attempt = 0);
-  static Fingerprinter with_seed(uint64_t seed, uint32_t fingerprint_bytes) {
-    return {seed, fingerprint_bytes};
-  }
+  // The same, but only those who know that secret can work out a page's fingerprint.
+  Fingerprinter keyed(uint64_t tenant_secret) const;
 
   Fingerprint operator()(const Digest& digest) const;
   Fingerprint completed(uint64_t lowest_bytes) const { return mark_ | lowest_bytes; }
   bool could_give(Fingerprint fingerprint) const { return (fingerprint & ~mask_) == mark_; }
-  uint64_t seed() const { return seed_; }
+  uint64_t seed() const { return seed_; }  // names the domain and the attempt to other hosts
+  uint64_t key() const { return key_; }    // the seed, unless it is keyed()
 
  private:
   Fingerprinter(uint64_t seed, uint32_t fingerprint_bytes);
 
   uint64_t seed_;
+  uint64_t key_ = seed_;
   uint64_t mask_;
   uint64_t mark_;
 };

@@ -8,7 +8,7 @@ namespace gangway::page {
 // knows.
 Prover::Prover(const Fingerprinter& fingerprinter, std::string_view source,
                std::string_view destination) {
-  const std::string text = fmt::format("{:016x} {} {}", fingerprinter.seed(), destination, source);
+  const std::string text = fmt::format("{:016x} {} {}", fingerprinter.key(), destination, source);
   seed_ = load<uint64_t>(sha256(as_bytes(text)).bytes.data());
 }
 

@@ -5,6 +5,9 @@
 //   if it is 64      the line itself
 //   otherwise        8 bytes with a bit for each byte that is not zero, and those bytes
 //
+// With 128 added to the count, the bytes that are left out are those of the previous line instead,
+// as suits arrays of records and of pointers.
+//
 // Any thread may call. The plain bytes must be whole lines.
 #pragma once
 

@@ -27,7 +27,8 @@ Layout::Layout(const Problem& problem)
   }
   for (const auto& host : problem.hosts) host_speed_[host.rack] += host.bytes_per_second;
   for (size_t mover = 0; mover < shares_.size(); ++mover) {
-    shares_[mover].own_bytes = problem.movers[mover].content->compressed_bytes();
+    shares_[mover].own_bytes = problem.movers[mover].content->compressed_bytes() +
+                               problem.movers[mover].written_file_bytes;
     unplaced_memory_ += problem.movers[mover].memory;
   }
   if (problem.dedup == proto::Gang::RACK) find_shared_samples();

@@ -49,7 +49,9 @@ Assignment assign_around_staged(const Problem& problem) {
   return left_out(plain) < left_out(around) ? plain : around;
 }
 
-Placement solve(const Problem& problem) { return schedule(problem, assign_around_staged(problem)); }
+Placement solve(const Problem& problem) {
+  return schedule(problem, follow_soft_groups(problem, assign_around_staged(problem)));
+}
 
 }  // namespace
 

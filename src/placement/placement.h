@@ -3,9 +3,11 @@
 //
 //   place.cc     keeps guests from the hosts that have failed them, and takes the next steps
 //   staged.cc    keeps guests where their pages have been staged
+//   preference.cc  tries the racks that save all bytes first
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack
 //   headroom.cc  relieves hosts that would be nearly full, or short of cores
+//   soft_groups.cc  gathers or scatters the guests that prefer that
 //   schedule.cc  orders the moves, and estimates what each will send
 #pragma once
 
@@ -37,6 +39,7 @@ struct Content {
   double compressed_share = 1;
   double similarity_saving = 0;  // a share of the compressed bytes, on the core only
   double dirty_bytes_per_second = 0;
+  double hot_bytes = 0;  // how much of its memory it keeps changing
 
   double compressed_bytes() const {
     return (samples.size() * bytes_per_sample + unsampled_bytes) * compressed_share;
@@ -94,14 +97,24 @@ struct Problem {
     bool needs_own_rack = false;   // among the movers of its group
     PagePools huge;                // a part of its memory
     std::map<int, int64_t> takes;  // of its host's stocks
-    int staged_rack = kNowhere;    // its pages are staged there
+    int staged_rack = kNowhere;    // its pages are there, from a staging or an attempt
     int staged_host = kNowhere;    // likewise, unless that host takes no guests now
     bool is_mirrored = true;       // a domain's pages are not
+    int soft_group = kNoGroup;
+    // What its local files put on the core. Others may have the same read-only ones.
+    double written_file_bytes = 0;
+    std::map<int, double> read_file_bytes;  // by a number for each path
+    double disk_bytes = 0;                  // that the written ones take on its source's disk
+  };
+  struct SoftGroup {  // its members prefer one host, or separate ones
+    bool is_together = false;
+    std::map<int, int> members_on;  // by host: how many of those that are no movers
   };
 
   std::vector<Rack> racks;  // sources and destinations
   std::vector<Host> hosts;
   std::vector<Mover> movers;
+  std::vector<SoftGroup> soft_groups;
   std::vector<int64_t> usual_stocks;  // of a host: whatever else a manager counts
   Flows promised;                     // what moves outside this problem have yet to send
   proto::Gang::Dedup dedup = proto::Gang::RACK;
@@ -135,6 +148,7 @@ Assignment search(const Problem& problem);
 Assignment search_preferred_first(const Problem& problem);
 Assignment spread(const Problem& problem, const Assignment& packed);
 Assignment leave_headroom(const Problem& problem, const Assignment& assignment);
+Assignment follow_soft_groups(const Problem& problem, Assignment assignment);
 Placement schedule(const Problem& problem, const Assignment& assignment);
 
 }  // namespace gangway::placement

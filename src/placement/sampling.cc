@@ -60,6 +60,7 @@ std::vector<Content> contents_of(const std::vector<proto::GuestSurvey>& guests, 
         guest.compressed_share() > 0 ? within(guest.compressed_share(), 0, 1) : 1;
     content.similarity_saving = within(guest.similarity_saving(), 0, 1);
     content.dirty_bytes_per_second = within(guest.dirty_bytes_per_second(), 0, 1e12);
+    content.hot_bytes = std::min(1.0 * guest.hot_pages() * kPageSize, content.nonzero_bytes);
 
     size_t own = 0;
     size_t own_kept = 0;

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
+#include <numeric>
 
 #include "base/units.h"
 #include "placement/placement.h"
@@ -28,9 +29,17 @@ constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
 constexpr double kMaxRewritten = 0.2;  // of a guest: most writes fall on pages that are sent last
 constexpr double kEndsSeconds = 0.2;   // before the first page and after the last
+// A writer's rounds, as in move/precopy_policy.cc. See journal/forecasts.md.
+constexpr double kLastRoundSeconds = 0.1;  // what is left then goes in the pause
+constexpr int kStalledRounds = 2;          // before it is throttled
+constexpr double kThrottledWriteShare = 1.0 / 3;
 // What a host says of its speed allows for a thin link. Its cores alone could do this many times
 // that.
 constexpr double kMaxHostHeadroom = 4;
+// A source reads its local disks for their copies, even if they are staged, and again for its last
+// check. No host measures its disk, so this is the speed of a common SSD. See
+// journal/disk-queue.md.
+constexpr double kReadsOfDisk = 2, kDiskBytesPerSecond = 600e6;
 
 // The work that is left for each of several hosts or racks.
 class Backlog {
@@ -72,6 +81,7 @@ class Scheduler {
                              [&](const Move& move) { return position_[move.mover]; });
     estimate();
     estimate_hosts();
+    estimate_disks();
     return std::move(placement_);
   }
 
@@ -101,7 +111,8 @@ class Scheduler {
         bytes +=
             content.bytes_per_sample / (problem_.dedup == proto::Gang::RACK ? times[sample] : 1);
       }
-      weight_[move.mover] = std::max(0.0, bytes) * content.compressed_share + kMoveBytes;
+      weight_[move.mover] = std::max(0.0, bytes) * content.compressed_share + kMoveBytes +
+                            guest(move).written_file_bytes;
     }
   }
 
@@ -152,8 +163,60 @@ class Scheduler {
     }
   }
 
+  // For each source rack, the shares of the uplink that its heaviest writers need, largest first.
+  std::map<int, std::vector<double>> heaviest_writers() const {
+    std::map<int, std::vector<double>> shares;
+    for (const Move& move : placement_.moves)
+      shares[guest(move).source_rack].push_back(hot_write_share(move));
+    for (auto& [rack, all] : shares) {
+      std::ranges::sort(all, std::greater());
+      all.resize(std::min<size_t>(all.size(), kMovesAtOnce));
+    }
+    return shares;
+  }
+  double hot_write_share(const Move& move) const {
+    const Content& content = *guest(move).content;
+    const bool crosses = destination(move) != guest(move).source_rack;
+    return crosses && content.dirty_bytes_per_second > 0
+               ? write_share(move) *
+                     std::min(1.0, content.hot_bytes / content.dirty_bytes_per_second)
+               : 0;
+  }
+
+  // The memory that a move sends again. Its hot pages go last, and each round then sends those that
+  // were written during the one before. `crowd` has the writers that may share the uplink with it.
+  double bytes_in_rounds(const Move& move, const std::vector<double>& crowd) const {
+    const Content& content = *guest(move).content;
+    const double own = hot_write_share(move);
+    if (own == 0) return 0;
+    double share = std::reduce(crowd.begin(), crowd.end());
+    if (own < crowd.back()) share += own - crowd.back();
+    const double last = kLastRoundSeconds * rate(move) / content.compressed_share;
+    double bytes = 0;
+    int stalled = 0;
+    for (double left = content.hot_bytes * std::min(share, 1.0); left > last;) {
+      bytes += left;
+      if (share > kThrottledShare && ++stalled > kStalledRounds) share = kThrottledWriteShare;
+      left *= std::min(share, 1.0);
+    }
+    return bytes;
+  }
+
+  // Nobody has said how much of a staged disk has changed, so it counts as unchanged.
+  double file_bytes(const Move& move, int scope,
+                    absl::flat_hash_set<std::pair<int, int>>& arrived) const {
+    const bool is_staged = guest(move).staged_rack == destination(move);
+    double bytes = guest(move).written_file_bytes;
+    for (const auto& [file, size] : guest(move).read_file_bytes) {
+      if (arrived.emplace(scope, file).second) bytes += size;
+    }
+    return is_staged ? 0 : bytes;
+  }
+
   void estimate() {
+    const auto writers = heaviest_writers();
     absl::flat_hash_set<std::pair<int, Sample>> arrived;  // at a rack or a host
+    absl::flat_hash_set<std::pair<int, int>> arrived_files;
     placement_.bytes_in = placement_.bytes_out = std::vector<double>(problem_.racks.size());
     for (const auto& [flow, bytes] : problem_.promised) {
       placement_.bytes_out[flow.first] += bytes;
@@ -175,10 +238,13 @@ class Scheduler {
       move.throttled = write_share(move) > kThrottledShare;
       const double saved = fresh * content.compressed_share * content.similarity_saving;
       const double lasts = kMovesAtOnce * fresh * content.compressed_share / rate(move);
-      fresh +=
+      const double in_first_pass =
           std::min(content.dirty_bytes_per_second * lasts, kMaxRewritten * content.nonzero_bytes);
+      fresh += std::max(in_first_pass, bytes_in_rounds(move, writers.at(guest(move).source_rack)));
       const double names = content.nonzero_bytes / kPageSize * kFingerprintBytes;
-      const double sent = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
+      const double sent = (fresh * content.compressed_share + names + kMoveBytes +
+                           file_bytes(move, scope, arrived_files)) *
+                          kWireOverhead;
       move.work = content.host_work(sent);
       move.host_seconds = move.work / std::min(guest(move).source_bytes_per_second,
                                                problem_.hosts[move.host].bytes_per_second);
@@ -209,6 +275,15 @@ class Scheduler {
       }
     }
     placement_.seconds = std::max(placement_.seconds, placement_.host_seconds / kMaxHostHeadroom);
+  }
+
+  void estimate_disks() {
+    absl::flat_hash_map<int, double> sources;
+    for (const Move& move : placement_.moves) {
+      double& seconds = sources[guest(move).source_host];
+      seconds += kReadsOfDisk * guest(move).disk_bytes / kDiskBytesPerSecond;
+      placement_.seconds = std::max(placement_.seconds, seconds);
+    }
   }
 
   const Problem& problem_;

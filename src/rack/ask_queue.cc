@@ -90,8 +90,7 @@ const AskQueue::Ask* AskQueue::next(double rate) const {
 
 void AskQueue::take(const Ask& ask, uint64_t granted, double rate) {
   Rack& rack = racks_.at(ask.rack);
-  rack.held += granted;
-  held_ += granted;
+  note_hold(ask.rack, granted);
   rack.granted += granted;
   if (ask.urgency == AskGrant::PAUSED) rack.granted_in_pauses += granted;
   if (ask.urgency == AskGrant::RECOVERY) {
@@ -108,6 +107,11 @@ void AskQueue::take(const Ask& ask, uint64_t granted, double rate) {
 uint64_t AskQueue::held_by_other_racks() const {
   const auto own = racks_.find("");
   return held_ - (own == racks_.end() ? 0 : own->second.held);
+}
+
+void AskQueue::note_hold(const std::string& rack, uint64_t bytes) {
+  racks_[rack].held += bytes;
+  held_ += bytes;
 }
 
 void AskQueue::note_release(const std::string& rack, uint64_t bytes) {

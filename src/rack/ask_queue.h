@@ -24,8 +24,7 @@ namespace gangway::rack {
 // uplink's, in bytes a second.
 class AskQueue {
  public:
-  // Of a second's budget. The next leader keeps as much free, since it knows nothing of those
-  // bytes.
+  // Of a second's budget. So the next leader never has to leave room for more.
   static constexpr double kMostHeld = 0.5;
 
   using Urgency = proto::AskGrant::Urgency;
@@ -40,6 +39,7 @@ class AskQueue {
   const Ask* next(double rate) const;  // null if none may be granted until some are released
   // Removes what next() has returned, of which so many bytes are granted.
   void take(const Ask& ask, uint64_t granted, double rate);
+  void note_hold(const std::string& rack, uint64_t bytes);  // that take() has not counted
   void note_release(const std::string& rack, uint64_t bytes);
   void note_charge(const std::string& rack, uint64_t bytes);
   void advance(Duration elapsed);

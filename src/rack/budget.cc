@@ -10,7 +10,6 @@ namespace gangway::rack {
 namespace {
 
 constexpr Duration kWindow = 1s;
-constexpr Duration kResolution = 1ms;
 // A grant's own messages put about 320 bytes on the core, so one below this size may be twice as
 // long. At 25 Mbps they took 3.5% of all bytes otherwise (journal/budget.md).
 constexpr double kSmallGrant = 32 * kKiB;
@@ -52,30 +51,17 @@ void Budget::set_cap(uint64_t bits_per_second, uint64_t reserve) {
   tokens_ = std::max(tokens_, -rate_ * to_seconds(kWindow));
 }
 
-void Budget::leave_room(double bytes, Time end) {
-  using Tenths = std::chrono::duration<int64_t, std::deci>;  // so that the entries stay few
-  room_left_[std::chrono::ceil<Tenths>(end + kWindow)] += bytes;
+void Budget::set_room(uint64_t bytes) {
+  room_ = bytes;
   update_rate();
 }
 
-void Budget::leave_share(double share, Time end) {
-  share_left_ = share;
-  share_left_until_ = end + kWindow;
-  leave_room(0, end);
-}
-
-double Budget::held_share() const {
-  return (outstanding_ + largest_grant() + full_rate_ - rate_) / full_rate_;
-}
-
 void Budget::update_rate() {
-  double room = refilled_ < share_left_until_ ? share_left_ * full_rate_ : 0;
-  for (const auto& [end, bytes] : room_left_) room += bytes;
-  rate_ = full_rate_ - std::min(room, AskQueue::kMostHeld * full_rate_);
+  rate_ = full_rate_ - std::min<double>(room_, AskQueue::kMostHeld * full_rate_);
 }
 
-uint64_t Budget::largest_grant() const {
-  const double usual = rate_ * to_seconds(kGrantLength);
+uint64_t Budget::largest_grant_at(double bytes_per_second) {
+  const double usual = bytes_per_second * to_seconds(kGrantLength);
   return std::max<uint64_t>(std::clamp(kSmallGrant, usual, 2 * usual), kGrantOnThinCaps);
 }
 
@@ -106,36 +92,45 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
   while (const AskQueue::Ask* ask = tokens_ >= 0 ? queue_.next(rate_) : nullptr) {
     const Grant next{ask->id, std::min(ask->bytes, largest_grant())};
     if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
-    if (most_held_share_ && held_share() > *most_held_share_) break;
     queue_.take(*ask, next.bytes, rate_);
     tokens_ -= next.bytes;
     outstanding_ += next.bytes;
-    total_ += next.bytes;
+    const uint64_t counted = std::min(refunded_, next.bytes);
+    refunded_ -= counted;
+    total_ += next.bytes - counted;
     grants.push_back(next);
   }
   return grants;
 }
 
 Time Budget::next_chance(Time now) const {
-  if (rate_ == 0) return Time::max();
-  const Time more_room = room_left_.empty() ? Time::max() : room_left_.begin()->first;
-  if (queue_.next(rate_) == nullptr) return more_room;
+  if (rate_ == 0 || queue_.next(rate_) == nullptr) return Time::max();
   if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / refill_rate()) + 1us);
-  return spent_.empty() ? more_room : spent_.front().first;
+  return spent_.empty() ? Time::max() : spent_.begin()->first;
 }
 
-void Budget::release(uint64_t bytes, Time now, const std::string& rack) {
+void Budget::release(uint64_t bytes, Time delivered, const std::string& rack) {
+  bytes = std::min(bytes, outstanding_);
+  write_off(bytes, rack);
+  spend(bytes, delivered);
+}
+
+void Budget::refund(uint64_t bytes, const std::string& rack) {
+  bytes = std::min(bytes, outstanding_);
+  write_off(bytes, rack);
+  tokens_ += bytes;
+  refunded_ += bytes;
+}
+
+void Budget::write_off(uint64_t bytes, const std::string& rack) {
   bytes = std::min(bytes, outstanding_);
   queue_.note_release(rack, bytes);
   outstanding_ -= bytes;
-  spend(bytes, now);
 }
 
-void Budget::write_off(uint64_t bytes, Time end, const std::string& rack) {
-  bytes = std::min(bytes, outstanding_);
-  queue_.note_release(rack, bytes);
-  outstanding_ -= bytes;
-  leave_room(bytes, end);
+void Budget::adopt(uint64_t bytes, const std::string& rack) {
+  queue_.note_hold(rack, bytes);
+  outstanding_ += bytes;
 }
 
 void Budget::charge(uint64_t bytes, Time now, const std::string& rack) {
@@ -147,10 +142,7 @@ void Budget::charge(uint64_t bytes, Time now, const std::string& rack) {
 }
 
 void Budget::spend(uint64_t bytes, Time now) {
-  if (spent_.empty() || spent_.back().first < now + kWindow) {
-    spent_.emplace_back(now + kWindow + kResolution, 0);
-  }
-  spent_.back().second += bytes;
+  spent_[std::chrono::floor<std::chrono::milliseconds>(now) + kWindow + 1ms] += bytes;
   spent_bytes_ += bytes;
 }
 
@@ -170,11 +162,8 @@ void Budget::advance(Time now) {
   tokens_ = std::min(tokens_ + refill_rate() * seconds, rate_ * to_seconds(kBurst));
   queue_.advance(now - refilled_);
   refilled_ = now;
-  if (std::erase_if(room_left_, [&](const auto& room) { return room.first <= now; }) > 0)
-    update_rate();
-  for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
-    spent_bytes_ -= spent_.front().second;
-  }
+  for (; !spent_.empty() && spent_.begin()->first <= now; spent_.erase(spent_.begin()))
+    spent_bytes_ -= spent_.begin()->second;
   GANGWAY_CHECK(!spent_.empty() || spent_bytes_ == 0);
 }
 

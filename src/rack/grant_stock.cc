@@ -38,19 +38,32 @@ size_t GrantStock::drop_expired(Time now) {
   return take(expired);
 }
 
+Duration GrantStock::reach() const {
+  return std::clamp(2 * answer_time_, kShortestReach, kLongestReach);
+}
+
+double GrantStock::sent_lately(Time now) const {
+  return sent_lately_ * std::exp(-to_seconds(now - sent_at_) / to_seconds(reach()));
+}
+
 void GrantStock::note_sent(size_t bytes, Time now) {
-  const Duration reach = std::clamp(2 * answer_time_, kShortestReach, kLongestReach);
-  sent_lately_ *= std::exp(-to_seconds(now - std::exchange(sent_at_, now)) / to_seconds(reach));
-  sent_lately_ += bytes;
+  sent_lately_ = sent_lately(now) + bytes;
+  sent_at_ = now;
   sent_ += bytes;
 }
 
-void GrantStock::note_answer(Duration took) {
+void GrantStock::note_answer(Duration took, Duration queued) {
   answer_time_ += (std::min(took, kLifetime) - answer_time_) / kAnswersAveraged;
+  travel_time_ +=
+      (std::clamp(took - queued, Duration(), kLifetime) - travel_time_) / kAnswersAveraged;
 }
 
-size_t GrantStock::target() const {
-  return std::min<size_t>(sent_lately_, sent_ / kSentPerStocked);
+size_t GrantStock::target(Time now) const {
+  return std::min<size_t>(sent_lately(now), sent_ / kSentPerStocked);
+}
+
+size_t GrantStock::used_in_travel(Time now) const {
+  return target(now) * std::min(to_seconds(2 * travel_time_) / to_seconds(reach()), 1.0);
 }
 
 }  // namespace gangway::rack

@@ -13,7 +13,7 @@ namespace gangway::rack {
 // asked for each frame would mostly wait (journal/long-paths.md).
 class GrantStock {
  public:
-  // No longer than the gap between two leaders' grants, since a new leader does not know of them.
+  // A sender that has stopped gives its grants back after this time.
   static constexpr Duration kLifetime = 150ms;
 
   void add(size_t bytes, Time now);
@@ -22,18 +22,23 @@ class GrantStock {
   size_t bytes() const { return bytes_; }
 
   void note_sent(size_t bytes, Time now);
-  void note_answer(Duration took);  // to an ask
+  void note_answer(Duration took, Duration queued);  // to an ask, which waited so long for room
   // About what the sender will use while two asks are answered. What is left over when it stops is
-  // lost to the uplink, so this is also a small share of all that it has sent.
-  size_t target() const;
+  // held for a while, so this is also a small share of all that it has sent.
+  size_t target(Time now) const;
+  size_t used_in_travel(Time now) const;  // the same, if asks never had to wait for room
 
  private:
+  Duration reach() const;
+  double sent_lately(Time now) const;  // within about that time
+
   std::deque<std::pair<Time, size_t>> grants_;  // each until that time
   size_t bytes_ = 0;
   uint64_t sent_ = 0;
   double sent_lately_ = 0;
   Time sent_at_{};
-  Duration answer_time_{};  // a moving average
+  Duration answer_time_{};  // these two are moving averages
+  Duration travel_time_{};
 };
 
 }  // namespace gangway::rack

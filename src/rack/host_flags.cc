@@ -50,4 +50,9 @@ proto::Slowness slowness_in(const proto::RackView& view, std::string_view host) 
   return found == view.hosts().end() ? proto::NOT_SLOW : found->slow();
 }
 
+bool must_resign(const proto::RackView& view, std::string_view host) {
+  const proto::Slowness slowness = slowness_in(view, host);
+  return slowness == proto::SLOW_LINK || slowness == proto::SLOW_CORES;
+}
+
 }  // namespace gangway::rack

@@ -15,5 +15,7 @@ namespace gangway::rack {
 void flag_hosts(const proto::RackView& before, proto::RackView& next);
 
 proto::Slowness slowness_in(const proto::RackView& view, std::string_view host);
+// Whether that host is too slow to lead. A leader needs its cores and its link, but no disk.
+bool must_resign(const proto::RackView& view, std::string_view host);
 
 }  // namespace gangway::rack

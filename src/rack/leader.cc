@@ -21,6 +21,7 @@ constexpr Duration kMaxJoinWaitForAll = 3s;  // a leader that has resigned is sl
 constexpr Duration kMinJoinWait = 300ms;     // when there is no view to go by
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
+constexpr Duration kTick = 200ms;
 constexpr size_t kMaxJoinBytes = kKiB;
 constexpr size_t kMaxPassBytes = kKiB;
 
@@ -50,12 +51,16 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
   router.on<proto::AskGrant>(kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
     const auto leader = co_await current();
     if (request.move() != 0) {
-      request.set_priority(leader->admission_.priority(request.move(), call.caller().name));
+      request.set_priority(leader->moves_.priority(request.move(), call.caller().name));
     }
     co_return co_await leader->uplink_->ask(request, call.connection);
   });
   router.on<proto::ReleaseGrant>(kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
     (co_await current())->uplink_->release(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::Holdings>(kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->uplink_->declare(request, call.connection);
     co_return proto::Done();
   });
   router.on<proto::AskCallGrant>(
@@ -79,8 +84,7 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
   });
   router.on<proto::MoveProgress>(kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
     const auto leader = co_await current();
-    leader->admission_.note_progress(move, call.caller().name);
-    if (move.bulk_done()) leader->orders_changed_.notify();
+    leader->moves_.note_progress(move, call.caller().name, now());
     co_return proto::Done();
   });
   router.on<proto::CoreWait>(kOwnRack, [=](auto& wait, Call& call) -> Task<proto::Done> {
@@ -130,7 +134,7 @@ void Leader::start(int hosts_absent) {
                format_duration(std::max(uplink_->begins() - now(), Duration())), term_);
   const auto self = shared_from_this();
   spawn("publishing views", [=] { return self->publish_views(hosts_absent); });
-  spawn("admitting moves", [self] { return self->admit_moves(); });
+  spawn("starting moves", [self] { return self->start_moves(); });
   spawn("leading", [self]() -> Task<> {
     co_await self->uplink_->run();
     self->stop();
@@ -214,7 +218,7 @@ Task<> Leader::publish_views(int hosts_absent) {
       ++health_version_;
     }
     publish();
-    if (slowness_in(view_, name_) != proto::NOT_SLOW) co_return co_await resign();
+    if (must_resign(view_, name_)) co_return co_await resign();
     co_await changed_.until([&] { return hosts_changed_ || stopped_; });
     co_await sleep(10ms);  // failures and starts come in groups
   }
@@ -275,7 +279,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   if (view_.gangs().empty() &&
       std::ranges::any_of(view_.hosts(), &proto::RackView::Host::without_shards))
     note_hosts_changed();
-  admission_.set_orders(request);
+  moves_.set_orders(request);
   stop_unlisted_passes(request);
   orders_changed_.notify();
   for (const proto::Reconcile& reconcile : request.reconcile()) {
@@ -297,7 +301,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
       health.set_slow(slowness_in(view_, name));
     }
   }
-  for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
+  for (const proto::MoveProgress& move : moves_.progress(now())) *report.add_started() = move;
   for (const auto& [name, host] : hosts_) {
     if (host.core_wait_us > 0) (*report.mutable_core_wait_us())[name] = host.core_wait_us;
   }
@@ -311,7 +315,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
 }
 
 void Leader::stop_unlisted_passes(const proto::SyncRack& request) {
-  for (const auto& [id, move] : admission_.running()) {
+  for (const auto& [id, move] : moves_.running()) {
     const auto source = hosts_.find(move.order.source());
     if (!move.order.stage() || source == hosts_.end() ||
         std::ranges::count(request.orders(), id, &proto::MoveOrder::id) > 0) {
@@ -323,30 +327,26 @@ void Leader::stop_unlisted_passes(const proto::SyncRack& request) {
   }
 }
 
-Task<> Leader::admit_moves() {
+Task<> Leader::start_moves() {
   const Budget& out = uplink_->budget(Uplink::kOut);
   while (!stopped_) {
-    co_await orders_changed_.until([&] { return !admission_.idle() || stopped_; });
+    co_await orders_changed_.until([&] { return !moves_.idle() || stopped_; });
     const Time began = now();
     const Duration waited_before = uplink_->waited();
     const uint64_t granted_before = out.total();
-    while (!stopped_ && now() < began + Admission::kTick) {
-      while (const proto::MoveOrder* order = hosts_complete_ ? admission_.admit(now()) : nullptr) {
+    while (!stopped_ && now() < began + kTick) {
+      while (const proto::MoveOrder* order = hosts_complete_ ? moves_.take_order(now()) : nullptr) {
         spawn("running a move",
               [self = shared_from_this(), order = *order] { return self->run_move(order); });
       }
-      co_await orders_changed_.wait(began + Admission::kTick);
+      co_await orders_changed_.wait(began + kTick);
     }
-    if (stopped_ || uplink_->is_stalled()) continue;  // more moves would not help
+    if (stopped_ || uplink_->is_stalled()) continue;
     const double seconds = to_seconds(now() - began);
     const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
     const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
-    for (const auto& [name, host] : hosts_) {
-      if (host.core_wait_us > 0) admission_.note_busy(name);
-    }
-    admission_.observe(waiting, used);
-    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves, limit {}", 100 * used, waiting,
-                  admission_.running().size(), admission_.limit());
+    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves", 100 * used, waiting,
+                  moves_.running().size());
     if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
   }
 }
@@ -366,7 +366,7 @@ Task<> Leader::run_move(proto::MoveOrder order) {
     if (ended.ByteSizeLong() > kMaxPassBytes) ended.Clear();
     (*ended_passes_.Add() = ended.staged()).set_id(order.id());
   }
-  admission_.finished(order.id(), now());
+  moves_.finished(order.id(), now());
   orders_changed_.notify();
 }
 

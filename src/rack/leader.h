@@ -1,8 +1,8 @@
 #pragma once
 
-#include "rack/admission.h"
 #include "rack/cap_lease.h"
 #include "rack/relay.h"
+#include "rack/running_moves.h"
 
 namespace gangway::rack {
 
@@ -40,7 +40,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void publish();
   proto::RackReport sync_rack(const proto::SyncRack& request, net::Connection& coordinator);
   void stop_unlisted_passes(const proto::SyncRack& request);
-  Task<> admit_moves();
+  Task<> start_moves();
   Task<> run_move(proto::MoveOrder order);
   Hosts connections() const;
   Hosts connections_to(const auto& names) const;  // those that are live
@@ -60,7 +60,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   const std::shared_ptr<CapLease> cap_lease_;
   int64_t coordinator_term_;  // the latest that it knows of
-  Admission admission_;
+  RunningMoves moves_;
   CondVar orders_changed_;
   google::protobuf::RepeatedPtrField<proto::StagePass> ended_passes_;  // not yet reported
   Duration idle_{};

@@ -58,6 +58,23 @@ void LedgerPacer::use(net::ConnectionPtr leader) {
   leader_ = std::move(leader);
 }
 
+uint64_t LedgerPacer::in_doubt() const {
+  uint64_t bytes = 0;
+  for (const auto& grant : in_use_) {
+    if (grant->leader != leader_) bytes += std::max(grant->granted.out(), grant->granted.in());
+  }
+  return bytes;
+}
+
+void LedgerPacer::end_call(const std::shared_ptr<LeadersGrant>& grant, CallBytes used) {
+  in_use_.remove(grant);
+  grant->release(used);
+  if (grant->leader == leader_) return;
+  proto::Holdings holdings;
+  holdings.set_in_doubt(in_doubt());
+  leader_->tell(holdings);
+}
+
 Task<LedgerPacer::Grant> LedgerPacer::acquire(Ask ask) {
   if (ask.urgent == Urgent::kLeader)
     co_return Grant{.release = [this](CallBytes used) { charge(used); }};
@@ -71,13 +88,16 @@ Task<LedgerPacer::Grant> LedgerPacer::acquire(Ask ask) {
   std::shared_ptr<LeadersGrant> asked;
   std::optional<Grant> grant;
   for (Time next_ask{}; ask.is_wanted();) {
-    if (asked && asked->is_granted()) {
+    if (asked && asked->is_granted() && asked->leader != leader_) {
+      asked = nullptr;  // the present leader has not been told of it
+    } else if (asked && asked->is_granted()) {
       const uint64_t cut = std::min(excess(asked->asked.in, asked->granted.in()), ask.spare);
       const uint64_t out = asked->granted.out();
       grant = Grant{.cut = cut,
                     .pace = out < asked->asked.out ? out : 0,
                     .holds = [leader = asked->leader] { return leader->is_open(); },
-                    .release = std::bind_front(&LeadersGrant::release, asked)};
+                    .release = std::bind_front(&LedgerPacer::end_call, this, asked)};
+      in_use_.push_back(asked);
       asked = nullptr;
       break;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "ledger/client/call_pacer.h"
@@ -16,6 +17,9 @@ class LedgerPacer : public ledger::CallPacer {
  public:
   // The last connection is closed, so that its leader releases what is left.
   void use(net::ConnectionPtr leader);
+  // What open calls may still put on the uplink, either way, with the grants of earlier
+  // connections. The leader must be told, and is told again whenever one of them ends.
+  uint64_t in_doubt() const;
   bool has_leader() const { return leader_ && leader_->is_open(); }
 
   Task<Grant> acquire(Ask ask) override;
@@ -29,8 +33,10 @@ class LedgerPacer : public ledger::CallPacer {
   std::optional<Grant> take_from_share(const Ask& ask);
   void leave_queue(Turn turn);
   void charge(ledger::CallBytes bytes);
+  void end_call(const std::shared_ptr<LeadersGrant>& grant, ledger::CallBytes used);
 
   net::ConnectionPtr leader_;
+  std::list<std::shared_ptr<LeadersGrant>> in_use_;
   // As in a Budget, bytes count until a second after they have crossed. A call counts with the
   // larger of its two directions.
   uint64_t share_in_use_ = 0;

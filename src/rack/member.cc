@@ -179,7 +179,11 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   join.set_address(network_.address());
   join.set_incarnation(incarnation_);
   connection_ = connection;
+  proto::Holdings holdings;
+  for (const auto& [rack, account] : grants_) account->use(connection, holdings);
   ledger_pacer_.use(connection);
+  holdings.set_in_doubt(ledger_pacer_.in_doubt());
+  connection->tell(holdings);
   connection->on_peer_quiet = [this, term = leader.term()] {
     if (view_.gangs().empty()) return;
     spawn("writing a takeover notice",
@@ -309,9 +313,8 @@ void Member::adopt(const proto::RackView& view) {
       }
     }
   }
-  if (const auto connection = leader();
-      connection && is_slow(connection->peer().name) &&
-      slowness_in(old, connection->peer().name) == proto::NOT_SLOW) {
+  if (const auto connection = leader(); connection && must_resign(view, connection->peer().name) &&
+                                        !must_resign(old, connection->peer().name)) {
     spawn("awaiting the next leader", leave_when_replaced(connection, followed_term_));
   }
   for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
@@ -368,6 +371,16 @@ bool Member::is_staging(const std::string& gang) const {
 
 net::ConnectionPtr Member::leader() const {
   return connection_ && connection_->is_open() ? connection_ : nullptr;
+}
+
+GrantAccount& Member::grants_to(const std::string& rack) {
+  std::shared_ptr<GrantAccount>& account = grants_[rack];
+  if (!account) {
+    account = std::make_shared<GrantAccount>(rack);
+    proto::Holdings none;
+    account->use(connection_, none);
+  }
+  return *account;
 }
 
 void Member::tell_progress(const proto::MoveProgress& progress) const {

@@ -2,6 +2,7 @@
 
 #include "ledger/client/permissions.h"
 #include "proto/rack.pb.h"
+#include "rack/grant_account.h"
 #include "rack/ledger_pacer.h"
 
 namespace gangway::rack {
@@ -48,6 +49,7 @@ class Member {
 
   net::ConnectionPtr leader() const;                 // null if there is none just now
   void require_leader(const net::Call& call) const;  // throws Error::kDenied
+  GrantAccount& grants_to(const std::string& rack);  // from whoever leads; it lives as long as this
   // Sends a proto::MoveProgress to the leader, if there is one. Losing one costs only time.
   void tell_progress(const proto::MoveProgress& progress) const;
 
@@ -74,6 +76,7 @@ class Member {
   ledger::Client& ledger_;
   ledger::Permissions permissions_{ledger_};
   LedgerPacer ledger_pacer_;
+  std::map<std::string, std::shared_ptr<GrantAccount>> grants_;
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::Slowness slowness_ = proto::NOT_SLOW;

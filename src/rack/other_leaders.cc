@@ -25,16 +25,51 @@ Task<> connect(net::Network& network, proto::LeaderRecord leader,
 
 }  // namespace
 
-Task<net::ConnectionPtr> OtherLeaders::reach(std::string rack) {
+OtherLeaders::Leader& OtherLeaders::leader_of(const std::string& rack) {
   Leader& leader = leaders_[rack];
+  if (!leader.account) leader.account = std::make_shared<GrantAccount>(rack);
+  return leader;
+}
+
+Task<> OtherLeaders::reach(std::string rack) {
+  Leader& leader = leader_of(rack);
   const Semaphore::Permit permit = co_await leader.dialling.acquire();
-  if (leader.connection && leader.connection->is_open()) co_return leader.connection;
+  if (leader.account->is_connected()) co_return;
   // The result of one attempt to dial holds for all callers that waited for it.
   if (now() < leader.next_attempt) throw Error(Error::kUnknown, "{} has no leader just now", rack);
-  const auto error = co_await try_await(dial(rack), leader.connection);
+  const auto error = co_await try_await(open_account(rack, *leader.account));
   leader.next_attempt = now() + kLookAgain;
   if (error) throw Error(*error);
-  co_return leader.connection;
+}
+
+Task<> OtherLeaders::open_account(const std::string& rack, GrantAccount& account) {
+  const net::ConnectionPtr connection = co_await dial(rack);
+  try {
+    // This leader would pass each ask on to itself for ever.
+    if (connection->peer().rack == network_.identity().rack)
+      throw Error(Error::kInvalid, "that is no other rack");
+    proto::Holdings holdings = co_await describe_();
+    account.use(connection, holdings);
+    connection->tell(holdings);
+  } catch (const Error& error) {
+    connection->close(error.what());
+    throw;
+  }
+}
+
+void OtherLeaders::declare(const std::map<std::string, uint64_t>& adopted,
+                           const proto::Holdings& own) {
+  for (const auto& [rack, bytes] : adopted) account(rack).adopt(bytes);
+  for (const auto& [rack, leader] : leaders_) {
+    if (!leader.account->is_connected()) continue;
+    proto::Holdings holdings = own;
+    if (const auto more = adopted.find(rack); more != adopted.end()) {
+      proto::Holdings::Part& part = *holdings.add_held();
+      part.set_to_rack(rack);
+      part.set_bytes(more->second);
+    }
+    leader.account->leader()->tell(holdings);
+  }
 }
 
 // A silent leader is about to be replaced, so this asks the ledger again while it waits.
@@ -59,7 +94,8 @@ Task<net::ConnectionPtr> OtherLeaders::dial(const std::string& rack) {
 
 void OtherLeaders::close() {
   for (auto& [rack, leader] : leaders_) {
-    if (leader.connection) leader.connection->close("this host no longer leads");
+    if (leader.account->is_connected())
+      leader.account->leader()->close("this host no longer leads");
   }
 }
 

@@ -6,7 +6,7 @@
 namespace gangway::rack {
 
 // Keeps one connection across the core within the grants of the rack's leader, whoever that is.
-// While the cap is ample, a fast sender asks ahead, and asks and reports for many frames at once.
+// A fast sender asks ahead, and for many frames at once.
 class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
  public:
   // Paces the connection if it leaves the rack and is not paced yet. Never null. A control
@@ -21,7 +21,8 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   static Task<net::ConnectionPtr> dial(Member& member, std::string rack, std::string name,
                                        std::string address);
 
-  Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
+  Pacer(Member& member, std::string to_rack)
+      : member_(member), to_rack_(std::move(to_rack)), account_(member.grants_to(to_rack_)) {}
   void set_urgency(proto::AskGrant::Urgency urgency);
   void set_move(uint64_t id) { move_ = id; }  // the leader favours the moves that would end last
 
@@ -35,23 +36,24 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
 
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
-  Task<> renew(size_t bytes, Time granted_at, Time deadline) override;
+  Task<> renew(size_t bytes, Time deadline) override;
   void close() override;
   double idle_share() const override { return idle_share_; }
-  bool is_relaxed() const override { return stock_target() > 0; }
+  bool is_relaxed() const override;
 
  private:
-  void ask_ahead(size_t bytes, bool is_awaited);
-  void give_back_expired();
+  void ask(size_t bytes, bool is_awaited);
+  void ask_for_waiting(size_t least);
+  void ask_ahead();
   size_t stock_target() const;
-  size_t bytes_at_cap(Duration time) const;
-  void fill_stock();
-  void send_report();
+  size_t batch() const;
+  double bytes_per_second() const { return member_.view().cap_bits_per_second() / 8.0; }
   Task<size_t> ask_leader(size_t wanted);
-  void follow(net::ConnectionPtr leader);
+  void give_back(size_t unused);
 
   Member& member_;
   const std::string to_rack_;
+  GrantAccount& account_;
   proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
   uint64_t move_ = 0;
   bool closed_ = false;
@@ -59,14 +61,11 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   Duration waited_{};
   Time granted_at_{};
   GrantStock stock_;
-  size_t awaited_ = 0;  // asked for, to keep the stock up
   CondVar stock_changed_;
-  std::optional<proto::ReleaseGrant> report_;  // that the grantor has yet to hear
-  net::ConnectionPtr grantor_;
-  proto::GrantAccounts accounts_;  // of every grant since:
-  Time accounts_since_{};
-  size_t owed_to_grantor_ = 0;
-  size_t owed_to_nobody_ = 0;  // granted by earlier leaders
+  Semaphore turn_;      // at the stock
+  size_t waiting_ = 0;  // the bytes that callers wait for, up to one grant each
+  std::array<size_t, proto::AskGrant::Urgency_ARRAYSIZE> awaited_{};  // asked for, by urgency
+  size_t undelivered_ = 0;                                            // of the acquired bytes
 };
 
 }  // namespace gangway::rack

@@ -7,75 +7,151 @@
 namespace gangway::rack {
 namespace {
 
-// The gap between two leaders' grants. It is needed because the new leader does not know what the
-// old one granted.
+// The least gap between two leaders' grants. It is needed because the new leader does not know
+// what the old one granted in its last second.
 constexpr Duration kGapBetweenLeaders = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
 
-// What asking for and releasing one grant puts on the core, each way.
+// Writes of the holders' limits take about half of ledger::kLeaderShare at most, but a few may
+// follow each other at once.
+constexpr Duration kBetweenWrites = 100ms;
+constexpr Duration kBurstOfWrites = 3 * kBetweenWrites;
+constexpr size_t kMaxHoldsBytes = 3584;                     // 40 busy hosts with the longest names
+constexpr Duration kLeastLimit = 4 * Budget::kGrantLength;  // of the uplink's time
+
+// The most that asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
 
-// How long a frozen daemon's bytes may outlast their grant. It closes no connection when that
-// expires, so only the receiver does.
-Duration frozen_bytes_last(const net::Network& network) {
-  return net::kPatientTimeoutFactor * network.failure_timeout();
+// Returns what the next ask on a connection between two leaders is charged, by direction. An ask
+// that carries a release costs about half of the most, which is 2% of a thin cap. So the fees
+// follow the kernel's count. The handshake's bytes make the first asks pay ahead for replies still
+// to come.
+std::array<uint64_t, 2> fees_on(const net::ConnectionPtr& leader) {
+  constexpr uint64_t kMostOwed = 16 * kGrantFee;  // an idle connection's pings are long past
+  struct Paid {
+    std::array<uint64_t, 2> bytes{};
+  };
+  std::array<uint64_t, 2> fees{kGrantFee, kGrantFee};
+  if (!leader || !leader->is_open()) return fees;
+  const net::TcpInfo tcp = leader->tcp_info();
+  for (const auto way : {Uplink::kOut, Uplink::kIn}) {
+    const uint64_t crossed = way == Uplink::kOut ? tcp.wire_bytes : tcp.wire_bytes_received;
+    uint64_t& paid = leader->state<Paid>().bytes[way];
+    const uint64_t owed = std::min(crossed - std::min(paid, crossed), kMostOwed);
+    fees[way] = std::min(owed, kGrantFee);
+    paid = crossed - owed + fees[way];
+  }
+  return fees;
+}
+
+// A host's name is stored only once. Its inbound limit has "#" and its place among the hosts.
+void rename_hosts(const proto::HoldsRecord& record, Holds::Limits& inbound, bool for_storing) {
+  std::map<std::string, std::string> names;
+  for (int i = 0; i < record.hosts_size(); ++i) {
+    const std::string whole = "/" + record.hosts(i).name(), stored = fmt::format("#{}", i);
+    for_storing ? names[whole] = stored : names[stored] = whole;
+  }
+  for (proto::HoldsRecord::Limit& limit : inbound) {
+    if (const auto other = names.find(limit.name()); other != names.end())
+      limit.set_name(other->second);
+  }
+}
+
+Holds::Limits inbound_limits_of(const proto::HoldsRecord& record) {
+  Holds::Limits limits = record.racks();
+  rename_hosts(record, limits, /*for_storing=*/false);
+  return limits;
 }
 
 }  // namespace
+
+// A frozen daemon closes no connection when its grants expire, so only the receiver does.
+Duration Uplink::bytes_last(bool may_be_frozen) const {
+  return net::grant_lifetime(network_.failure_timeout()) +
+         (may_be_frozen ? net::kPatientTimeoutFactor * network_.failure_timeout() : 0s);
+}
 
 Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
                std::optional<Time> vacant_since, const proto::HoldsRecord& inherited)
     : network_(network),
       ledger_(ledger),
       term_(term),
-      grant_lifetime_(net::grant_lifetime(network.failure_timeout())),
-      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
+      vacated_(vacant_since ? *vacant_since + kConfirmationLasts : Time()),
+      begins_(vacant_since ? vacated_ + kGapBetweenLeaders : now()),
+      holds_{
+          Holds(inherited.hosts(), inherited.is_complete(), begins_ + bytes_last(true)),
+          Holds(inbound_limits_of(inherited), inherited.is_complete(), begins_ + bytes_last(true))},
+      inherited_bytes_(std::max(holds_[kOut].in_doubt(), holds_[kIn].in_doubt())),
+      holds_sequence_(inherited.term() == term ? inherited.sequence() : 0) {
   forget_cap();
-  if (!vacant_since) return;
-  // A host that is cut off or frozen tells nobody what waits in its sockets.
-  const double held = inherited.is_little() ? HoldPromise::kLittle : AskQueue::kMostHeld;
-  for (Budget& budget : budgets_)
-    budget.leave_share(held, begins_ + grant_lifetime_ + frozen_bytes_last(network));
+  review_holds();
 }
 
 Task<> Uplink::run() {
   spawn("granting", [self = shared_from_this()] { return self->serve_budgets(); });
-  proto::ElectLeader confirm;
-  confirm.set_action(proto::ElectLeader::CONFIRM);
-  confirm.set_term(term_);
-  while (!stopped_) {
+  Time write_due{};
+  for (bool write_failed = false; !stopped_;) {
     const Time asked = now();
     recheck_wanted_ = false;
-    unanswered_since_ = unanswered_since_.value_or(asked);
-    const uint64_t sequence = promise_.wanted().sequence();
-    confirm.clear_holds();
-    if (!promise_.is_stored()) *confirm.mutable_holds() = promise_.wanted();
-    try {
-      const proto::Leader confirmed = co_await ledger_.elect_leader(confirm, kConfirmationLasts);
-      if (confirmed.term() != term_) break;
-      promise_.note_stored(confirmed.holds());
-      confirmed_until_ = asked + kConfirmationLasts;
-      unanswered_since_.reset();
-      changed_.notify();
-    } catch (const Error&) {
-      recheck_wanted_ = true;
-    }
-    const auto has_news = [&] { return promise_.wanted().sequence() != sequence; };
+    // A store that refuses writes can still confirm a leader.
+    const bool writes = has_news() && asked >= write_due && !write_failed;
+    if (writes) write_due = std::max(write_due, asked - kBurstOfWrites) + kBetweenWrites;
+    bool leads = true;
+    const bool failed = (co_await try_await(confirm(writes), leads)).has_value();
+    if (!leads) break;
+    write_failed = writes && failed;
+    recheck_wanted_ |= failed;
+    const auto news = [&] { return has_news() && !failed; };
     co_await confirmation_wanted_.until(
-        has_news, asked + (recheck_wanted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy));
+        news, asked + (recheck_wanted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy));
     const auto wanted = [&] {
       return busy_ || has_news() || recheck_wanted_ || stopped_ || !waiters_[kOut].empty() ||
              !waiters_[kIn].empty();
     };
     co_await confirmation_wanted_.until(wanted, asked + kConfirmWhenIdle);
+    if (news() && now() < write_due && now() < confirmed_until_) co_await sleep(write_due - now());
   }
   stop();
+}
+
+// Returns whether this host still leads.
+Task<bool> Uplink::confirm(bool writes) {
+  proto::ElectLeader request;
+  request.set_action(proto::ElectLeader::CONFIRM);
+  request.set_term(term_);
+  if (writes) {
+    proto::HoldsRecord& record = *request.mutable_holds();
+    *record.mutable_hosts() = holds_[kOut].begin_write();
+    *record.mutable_racks() = holds_[kIn].begin_write();
+    rename_hosts(record, *record.mutable_racks(), /*for_storing=*/true);
+    record.set_is_complete(holds_[kOut].is_complete());
+    if (record.ByteSizeLong() > kMaxHoldsBytes) record.Clear();
+    record.set_sequence(++holds_sequence_);
+  }
+  const Time asked = now();
+  unanswered_since_ = unanswered_since_.value_or(asked);
+  proto::Leader reply;
+  const auto error = co_await try_await(ledger_.elect_leader(request, kConfirmationLasts), reply);
+  const bool is_stored = reply.term() == term_ && reply.holds().sequence() == holds_sequence_;
+  for (Holds& holds : holds_) {
+    if (writes) holds.end_write(is_stored);
+  }
+  if (error) throw Error(*error);
+  if (reply.term() != term_) co_return false;
+  // An earlier process of this host may have written in the same term.
+  holds_sequence_ = std::max(holds_sequence_, reply.holds().sequence());
+  confirmed_until_ = asked + kConfirmationLasts;
+  unanswered_since_.reset();
+  changed_.notify();
+  may_hold_more_.notify();
+  co_return true;
 }
 
 void Uplink::stop() {
   stopped_ = true;
   host_shares_.stop();
+  may_hold_more_.notify();
   changed_.notify();
   confirmation_wanted_.notify();
   for (auto& waiters : waiters_) {
@@ -89,6 +165,9 @@ void Uplink::set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve) {
   if (busy_ && !busy) cap_held_until_ = now() + 1s;
   cap_ = busy || now() >= cap_held_until_ ? bits_per_second : std::min(cap_, bits_per_second);
   for (Budget& budget : budgets_) budget.set_cap(cap_, reserve);
+  // Bytes in doubt may cross at once, in the same second as the last leader's grants.
+  const double doubted = std::min(inherited_bytes_ / (cap_ / 8.0), AskQueue::kMostHeld);
+  if (inherited_bytes_ > 0) begins_ = std::max(begins_, vacated_ + from_seconds(doubted));
   busy_ = busy;
   changed_.notify();
   confirmation_wanted_.notify();
@@ -104,18 +183,25 @@ void Uplink::recheck_leadership() {
   confirmation_wanted_.notify();
 }
 
-void Uplink::review_promise() {
-  promise_.review(std::max(budgets_[kOut].held_share(), budgets_[kIn].held_share()), now());
-  if (!promise_.is_stored()) confirmation_wanted_.notify();
-  for (Budget& budget : budgets_)
-    budget.limit_held_share(promise_.binds() ? std::optional(HoldPromise::kLittle) : std::nullopt);
+// Returns when to call it again.
+Time Uplink::review_holds() {
+  Time next = Time::max();
+  for (const Direction direction : {kOut, kIn}) {
+    Budget& budget = budgets_[direction];
+    Holds& holds = holds_[direction];
+    holds.set_least_limit(std::max<uint64_t>(budget.bytes_per_second() * to_seconds(kLeastLimit),
+                                             2 * budget.largest_grant()));
+    next = std::min(next, holds.advance(now()));
+    budget.set_room(holds.room());
+  }
+  if (has_news()) confirmation_wanted_.notify();
+  return next;
 }
 
 Task<> Uplink::serve_budgets() {
   while (!stopped_) {
-    review_promise();
     const Time instant = now();
-    Time next = instant < begins_ ? begins_ : Time::max();
+    Time next = std::min(review_holds(), instant < begins_ ? begins_ : Time::max());
     if (instant >= begins_ && instant < confirmed_until_) {
       for (const Direction direction : {kOut, kIn}) {
         for (const Budget::Grant& grant : budgets_[direction].grant(instant)) {
@@ -127,7 +213,6 @@ Task<> Uplink::serve_budgets() {
         next = std::min(next, budgets_[direction].next_chance(instant));
       }
     }
-    review_promise();
     co_await changed_.wait(next);
   }
 }
@@ -156,79 +241,92 @@ Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
 Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker) {
   const auto self = shared_from_this();
   if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
-  if (request.has_renews()) co_return co_await renew(request, asker);
+  if (request.has_release()) release(request.release(), asker);
   const Direction direction = direction_of(*asker);
+  const bool crosses = direction == kOut && !request.to_rack().empty();
+  const auto fees = fees_on(direction == kIn ? asker
+                            : crosses        ? other_leaders_.account(request.to_rack()).leader()
+                                             : nullptr);
+  for (const Direction either : {kOut, kIn}) charge_for(*asker, either, fees[either]);
+  if (request.renews()) co_return co_await renew(request, direction);
+  Budget& budget = budgets_[direction];
+  const Time began = now();
+  holds_[direction].try_hold(holder_of(direction, *asker), 0, began);  // to write its limit early
   Semaphore::Permit turn;
   if (direction == kIn) turn = co_await await_turn(*asker);
-  uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
+  request.set_bytes(std::clamp<uint64_t>(request.bytes(), 1, budget.largest_grant()));
   HostShares::Asking asking;
   if (direction == kOut) {
     const bool is_paused = request.urgency() == proto::AskGrant::PAUSED;
-    asking = co_await host_shares_.await_room(asker->peer().name, HostShares::kPages, bytes,
-                                              is_paused, budgets_[kOut].bytes_per_second());
+    asking =
+        co_await host_shares_.await_room(asker->peer().name, HostShares::kPages, request.bytes(),
+                                         is_paused, budget.bytes_per_second());
     if (stopped_ || !asker->is_open()) throw Error(Error::kConflict, "the ask came to nothing");
   }
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
-  Outstanding outstanding;
-  uint32_t idle_inbound = 100;
-  proto::GrantAccounts accounts;
-  if (direction == kOut && !request.to_rack().empty()) {
-    request.set_bytes(bytes);
-    const proto::Grant inbound = co_await take_inbound(request, outstanding);
-    bytes = std::min(bytes, inbound.bytes());
-    idle_inbound = inbound.idle_percent();
-    accounts.set_in(inbound.accounts().in());
-    waited_ +=
-        std::chrono::microseconds(std::min<uint64_t>(inbound.waited_us(), 1'000'000)) / *asks;
+  proto::Grant inbound;
+  inbound.set_bytes(request.bytes());
+  inbound.set_idle_percent(100);
+  Duration travelled{};
+  if (crosses) {
+    const Time sent = now();
+    inbound = co_await take_inbound(request);
+    const Duration queued = std::min<uint64_t>(inbound.waited_us(), 1'000'000) * 1us;
+    travelled = std::max(now() - sent - queued, Duration());
+    waited_ += queued / *asks;
   }
-  for (const Direction either : {kOut, kIn}) charge_for(*asker, either, kGrantFee);
 
-  proto::Grant grant =
-      co_await take(direction, bytes, request.urgency(), request.priority(), rack_of(*asker));
-  grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
+  proto::Grant grant = co_await take(direction, inbound.bytes(), request.urgency(),
+                                     request.priority(), rack_of(*asker));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   host_shares_.note_wait(asker->peer().name, std::chrono::microseconds(grant.waited_us()));
-  Account& account = account_of(asker);
-  direction == kOut ? accounts.set_out(account.id) : accounts.set_in(account.id);
-  *grant.mutable_accounts() = accounts;
-  Outstanding& total = account.by_rack[request.to_rack()];
-  total.bytes += grant.bytes();
-  if (direction == kOut)
-    host_shares_.note_grant(asker->peer().name, HostShares::kPages, grant.bytes());
-  if (direction == kIn) {
-    strangers_.note_grant(asker->peer().rack, grant.bytes(), kGrantFee,
-                          budgets_[kIn].bytes_per_second(), now());
+  if (co_await await_hold(direction, *asker, grant.bytes())) {
+    note_held(asker, request.to_rack(), grant.bytes(), kGrantFee);
+  } else {
+    budget.refund(grant.bytes(), rack_of(*asker));
+    changed_.notify();
+    grant.set_bytes(0);
   }
-  total.other_leader = outstanding.other_leader;
-  if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
-    proto::ReleaseGrant unused;  // the cap has just been lowered
+  if (crosses && grant.bytes() < inbound.bytes()) {
+    proto::ReleaseGrant unused;
     unused.set_to_rack(request.to_rack());
-    unused.set_delivered(bytes - grant.bytes());
-    other->tell(unused);
+    unused.set_unused(inbound.bytes() - grant.bytes());
+    pass_on(unused);
   }
+  if (grant.bytes() == 0) throw Error(Error::kConflict, "the ask came to nothing");
+  grant.set_idle_percent(std::min(grant.idle_percent(), inbound.idle_percent()));
+  grant.set_waited_us(to_microseconds(now() - began - travelled));
   co_return grant;
+}
+
+// Waits until the ledger's limit allows the asker so many more bytes. Returns false if it or this
+// leader has gone by then, or the deadline has passed.
+Task<bool> Uplink::await_hold(Direction direction, const net::Connection& asker, uint64_t bytes,
+                              Time deadline) {
+  constexpr Duration kLookAgain = 100ms;
+  Holds& holds = holds_[direction];
+  for (; !stopped_ && asker.is_open(); co_await may_hold_more_.wait(now() + kLookAgain)) {
+    const bool may_hold =
+        !is_stalled() && holds.try_hold(holder_of(direction, asker), bytes, now());
+    if (has_news()) confirmation_wanted_.notify();
+    if (may_hold) co_return true;
+    if (now() >= deadline) break;
+    if (is_stalled()) recheck_leadership();
+  }
+  co_return false;
 }
 
 // Only a leader that the ledger has lately confirmed may renew. So its successor knows when the
 // last of its grants expires.
-Task<proto::Grant> Uplink::renew(proto::AskGrant request, net::ConnectionPtr asker) {
-  const Direction direction = direction_of(*asker);
-  for (const Direction either : {kOut, kIn}) charge_for(*asker, either, kGrantFee);
-  const uint64_t account = direction == kOut ? request.renews().out() : request.renews().in();
+Task<proto::Grant> Uplink::renew(proto::AskGrant request, Direction direction) {
   proto::Grant grant;
-  if (account != account_of(asker).id) {
-    // Its word alone must not halve this uplink.
-    if (direction == kIn && strangers_.contains(rack_of(*asker))) co_return grant;
-    budgets_[direction].leave_room(request.bytes(), now() + grant_lifetime_);
-  }
   if (stopped_ || begins_ == Time::max() || now() >= confirmed_until_) {
     recheck_leadership();
     co_return grant;
   }
+  if (direction == kOut && !request.to_rack().empty()) co_return co_await take_inbound(request);
   grant.set_bytes(request.bytes());
-  if (Outstanding unused; direction == kOut && !request.to_rack().empty())
-    grant = co_await take_inbound(request, unused);
   co_return grant;
 }
 
@@ -258,44 +356,18 @@ std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
           }};
 }
 
-Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Outstanding& outstanding) {
-  const net::ConnectionPtr leader = co_await other_leaders_.reach(request.to_rack());
-  // This leader would pass the ask on to itself for ever.
-  if (direction_of(*leader) == kOut) throw Error(Error::kInvalid, "that is no other rack");
-  outstanding.other_leader = leader;
+Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request) {
+  GrantAccount& account = other_leaders_.account(request.to_rack());
+  if (!account.is_connected()) co_await other_leaders_.reach(request.to_rack());
+  const net::ConnectionPtr leader = account.leader();
   try {
-    co_return co_await leader->call<proto::Grant>(request);
+    const proto::Grant grant = co_await account.ask(request, net::Connection::kDefaultTimeout);
+    if (grant.bytes() == 0 && !request.renews()) throw Error(Error::kUnknown, "it granted nothing");
+    co_return grant;
   } catch (const Error& error) {
     leader->close(error.what());
     throw;
   }
-}
-
-void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker) {
-  OutstandingByRack& account = account_of(asker).by_rack;
-  const auto found = account.find(report.to_rack());
-  Outstanding none;  // an earlier leader gave the grant, but what crosses now is charged now
-  Outstanding& outstanding = found != account.end() ? found->second : none;
-  release_outstanding(*asker, outstanding, report);
-  const net::ConnectionPtr other = outstanding.other_leader.lock();
-  if (direction_of(*asker) == kOut && is_name(report.to_rack()) && !(other && other->is_open()))
-    tell_next_leader(report.to_rack(), std::min(report.extra(), kMaxChargeBytes));
-}
-
-// The receiving rack's leader may have changed too, and knows as little of these bytes.
-void Uplink::tell_next_leader(const std::string& rack, uint64_t extra) {
-  if (extra == 0 || rack == network_.identity().rack) return;
-  uint64_t& untold = untold_[rack];
-  if (std::exchange(untold, untold + extra) != 0) return;
-  spawn("charging another rack", [self = shared_from_this(), rack, &untold]() -> Task<> {
-    net::ConnectionPtr leader;
-    co_await try_await(self->other_leaders_.reach(rack), leader);
-    proto::ReleaseGrant report;
-    report.set_to_rack(rack);
-    report.set_extra(std::exchange(untold, 0));
-    if (!leader) co_return;
-    self->stopped_ ? leader->close("this host no longer leads") : leader->tell(report);
-  });
 }
 
 void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {
@@ -310,61 +382,12 @@ void Uplink::charge_for(const net::Connection& asker, Direction direction, uint6
   if (bytes > 0) budgets_[direction].charge(bytes, now(), rack_of(asker));
 }
 
-void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outstanding,
-                                 proto::ReleaseGrant report) {
-  const Direction direction = direction_of(asker);
-  report.set_delivered(std::min(report.delivered(), outstanding.bytes));
-  outstanding.bytes -= report.delivered();
-  if (direction == kOut)
-    host_shares_.note_release(asker.peer().name, HostShares::kPages, report.delivered());
-  if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
-  if (report.sender_is_lost()) {
-    const bool may_be_frozen =
-        report.sender_is_silent() && (direction == kOut || !strangers_.contains(rack_of(asker)));
-    const Duration longer = may_be_frozen ? frozen_bytes_last(network_) : 0s;
-    budgets_[direction].write_off(report.delivered(), now() + grant_lifetime_ + longer,
-                                  rack_of(asker));
-    if (direction == kIn && report.delivered() > 0)
-      strangers_.note_write_off(asker.peer().rack, report.delivered(), now() + grant_lifetime_ + 1s,
-                                now());
-  } else {
-    budgets_[direction].release(report.delivered(), now(), rack_of(asker));
-  }
-  charge_for(asker, direction, report.extra());
-  charge_for(asker, direction == kOut ? kIn : kOut, report.returned());
-  if (const auto other = outstanding.other_leader.lock()) other->tell(report);
-  changed_.notify();
-}
-
 Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
   return asker.peer().rack == network_.identity().rack ? kOut : kIn;
 }
 
 std::string Uplink::rack_of(const net::Connection& asker) const {
   return direction_of(asker) == kIn ? asker.peer().rack : "";
-}
-
-Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
-  const auto [account, is_new] = accounts_.try_emplace(asker);
-  if (is_new) {
-    spawn("releasing grants", [self = shared_from_this(), asker]() -> Task<> {
-      co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
-      const std::string reason = co_await asker->watch();
-      Account& left = self->accounts_[asker];
-      for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], asker);
-      for (auto& [rack, outstanding] : left.by_rack) {
-        proto::ReleaseGrant all;
-        all.set_to_rack(rack);
-        all.set_delivered(outstanding.bytes);
-        all.set_sender_is_lost(true);
-        all.set_sender_is_silent(self->direction_of(*asker) == kOut &&
-                                 reason.starts_with(net::kWasSilent));
-        self->release_outstanding(*asker, outstanding, all);
-      }
-      self->accounts_.erase(asker);
-    });
-  }
-  return account->second;
 }
 
 void Uplink::charge(Direction direction, uint64_t bytes) {

@@ -30,10 +30,10 @@ Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionP
   if (cannot_grant()) co_return proto::CallBytes();
   const auto call = std::make_shared<Gathering>();
   spawn("gathering grants", [self, request, asker, call]() -> Task<> {
-    co_await try_await(self->gather(request, asker, *call));
+    const bool failed = (co_await try_await(self->gather(request, asker, *call))).has_value();
     call->ended = true;
     call->changed.notify();
-    if (call->abandoned) self->release(call->held, asker);
+    if (call->abandoned || failed) self->release(std::exchange(call->held, {}), asker);
   });
   const Time deadline = now() + kMaxCallWait;
   while (!call->ended && !cannot_grant() && (call->begun || now() < deadline))
@@ -45,6 +45,8 @@ Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionP
 Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call) {
   const proto::CallBytes& bytes = request.bytes();
   const Budget& budget = budgets_[kIn];
+  for (const Direction way : {kOut, kIn})
+    holds_[way].try_hold(holder_of(way, *asker), 0, now());  // so one write has both limits
   const HostShares::Asking asking = co_await host_shares_.await_room(
       asker->peer().name, HostShares::kCalls,
       std::min(std::max(bytes.out(), bytes.in()), budget.largest_call()), request.urgent(),
@@ -54,25 +56,29 @@ Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gat
     permit = co_await gathering_.acquire();
   if (call.abandoned) co_return;
   call.begun = true;
-  proto::CallBytes& held = *call.held.mutable_granted();
-  held.set_out(co_await take_for_call(kOut, bytes.out(), request.urgent(), asker));
-  if (call.abandoned) co_return;
-  held.set_in(co_await take_for_call(kIn, bytes.in(), request.urgent(), asker));
+  co_await take_for_call(kOut, request, asker, call);
+  if (!call.abandoned) co_await take_for_call(kIn, request, asker, call);
 }
 
 // It may grant less. The host then sends its request slowly, or has the reply come in pieces.
-Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes, bool urgent,
-                                     net::ConnectionPtr asker) {
-  const auto urgency = urgent ? proto::AskGrant::PAUSED : proto::AskGrant::CATCHING_UP;
+Task<> Uplink::take_for_call(Direction direction, const proto::AskCallGrant& request,
+                             net::ConnectionPtr asker, Gathering& call) {
+  const auto urgency = request.urgent() ? proto::AskGrant::PAUSED : proto::AskGrant::CATCHING_UP;
+  const uint64_t bytes = direction == kOut ? request.bytes().out() : request.bytes().in();
   const auto wanted = [&] { return std::min(bytes, budgets_[direction].largest_call()); };
-  uint64_t held = 0;
-  while (held < wanted()) {
+  proto::CallBytes& granted = *call.held.mutable_granted();
+  for (uint64_t held = 0; held < wanted();) {
     const uint64_t more = (co_await take(direction, wanted() - held, urgency)).bytes();
+    if (!co_await await_hold(direction, *asker, more, now() + kSlowConfirmation)) {
+      budgets_[direction].refund(more);
+      changed_.notify();
+      throw Error(Error::kConflict, "the ask came to nothing");
+    }
     account_of(asker).of_calls[direction] += more;
     host_shares_.note_grant(asker->peer().name, HostShares::kCalls, more);
     held += more;
+    direction == kOut ? granted.set_out(held) : granted.set_in(held);
   }
-  co_return held;
 }
 
 void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker) {
@@ -85,13 +91,21 @@ void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr&
 }
 
 void Uplink::release_of_call(Direction direction, uint64_t bytes, const net::ConnectionPtr& asker) {
+  if (const uint64_t held = close_call(direction, bytes, asker))
+    budgets_[direction].release(held, now());
+}
+
+// Returns how many of those bytes the asker held. The caller settles them with the budget.
+uint64_t Uplink::close_call(Direction direction, uint64_t bytes, const net::ConnectionPtr& asker) {
   Account& account = account_of(asker);
   bytes = std::min(bytes, account.of_calls[direction]);
-  if (bytes == 0) return;
+  if (bytes == 0) return 0;
   account.of_calls[direction] -= bytes;
+  holds_[direction].release(holder_of(direction, *asker), bytes);
   host_shares_.note_release(asker->peer().name, HostShares::kCalls, bytes);
-  budgets_[direction].release(bytes, now());
   changed_.notify();
+  may_hold_more_.notify();
+  return bytes;
 }
 
 }  // namespace gangway::rack

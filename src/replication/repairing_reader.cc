@@ -14,7 +14,7 @@ namespace {
 
 Task<> check_root(const proto::Image& record, Image::FrameSource source) {
   const Image image = co_await Image::open(record, std::move(source));
-  if (as_text((co_await image.root()).bytes) != record.root()) {
+  if (!co_await image.has_root(record.root())) {
     throw Error(Error::kCorrupt, "the image does not match its root");
   }
 }

@@ -19,12 +19,14 @@ struct Destination {
   const std::string label;  // for logs
   const std::shared_ptr<const void> receiving = session->receiving();
   SavingEstimate savings = {};
+  proto::PageCounts received = {};  // as in MoveRecord. It lacks zero pages and the wire's headers
   bool stopped = false;
   Puller puller = nullptr;  // only for a source that is no PageSender
   std::shared_ptr<const dedup::StagedGuest::Layout> staged_layout = nullptr;  // of its guest
 
   bool is_within_rack() const { return source->peer().rack == session->rack(); }
   bool is_abandoned() const { return stopped || session->stopped(); }
+  bool is_source_silent() const;     // its connection stays open meanwhile
   void check_not_abandoned() const;  // throws Error::kFailed
 
   Task<net::WithPayload<proto::Pulled>> pull(const net::WithPayload<proto::Pull>& request,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "transfer/earlier_versions.h"
 #include "transfer/page_placer.h"
 
@@ -25,7 +27,10 @@ class OfferResolver {
 
   OfferResolver(Destination& destination, const OfferRequest& offer);
   Task<Result> run();
+  size_t pages() const { return states_.size(); }
   bool is_held_up() const;  // it waits for a neighbour that is late or slow, and for no pull
+  // Lets other transfers get the pages that it is pulling. Its pulls go on, so those cross twice.
+  void release_pulls();
 
  private:
   // An unproven page has only the fingerprint of one in this rack. It stays as it is, so the
@@ -39,7 +44,7 @@ class OfferResolver {
   void follow_answers(const IndexList& claimed, std::span<const dedup::Answer> answers,
                       uint64_t view, vault::Origin origin, TaskGroup& tasks);
   Task<> pull(IndexList which, vault::Origin origin);
-  Task<> pull_frame(IndexList which, vault::Origin origin);
+  Task<> pull_together(IndexList which, vault::Origin origin);
   Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);
   Task<std::optional<net::WithPayload<proto::Fetched>>> call_neighbour(
       std::string host, proto::Fetch request, SlowHosts slow_hosts = SlowHosts::kAsk);
@@ -50,6 +55,8 @@ class OfferResolver {
                            const net::WithPayload<proto::Fetched>& reply);
   proto::Fetch make_fetch(const IndexList& which, bool only_ask) const;
 
+  size_t most_in_copy() const;
+  Task<> share(std::vector<const WrittenPages*> recorded);
   void finish(const IndexList& which, State state);
   IndexList those(const IndexList& which, State state) const;
 
@@ -62,7 +69,7 @@ class OfferResolver {
   dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;
   size_t claims_ = 0;  // under way
-  size_t pulls_ = 0;
+  std::list<const IndexList*> pulls_;
   std::multiset<std::string> awaited_;  // the hosts of the fetches under way
   Result result_;
 };

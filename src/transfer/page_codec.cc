@@ -81,11 +81,11 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
   std::string blocks;
   IndexList whole;
   IndexList deltas;
-  source.read(select(offered, wanted), pages.span());
+  const std::vector<bool> unchanged = source.read_and_check(select(offered, wanted), pages.span());
   for (size_t k = 0; k < wanted.size(); ++k) {
     const uint32_t i = wanted[k];
     const Bytes content = page::page_at(pages.span(), k);
-    if (page::tag_of(content.data()) != source.table().tag(offered[i])) continue;
+    if (!unchanged[k]) continue;
 
     const auto signature = std::ranges::lower_bound(with_signature, i);
     if (signature != with_signature.end() && *signature == i &&
@@ -133,7 +133,7 @@ void validate_reply(const page::HashedMemory& sink, const OfferRequest& offer,
   IndexList sent;
   std::ranges::merge(whole, deltas, std::back_inserter(sent));
   IndexList allowed = asked;
-  std::ranges::sort(allowed);
+  if (!std::ranges::is_sorted(allowed)) std::ranges::sort(allowed);
   if (!std::ranges::includes(allowed, sent) || reply.body.whole_bytes() > reply.payload.size() ||
       static_cast<size_t>(reply.body.blocks_size()) != deltas.size()) {
     throw Error(Error::kInvalid, "the source sent other pages than were pulled");
@@ -144,7 +144,7 @@ void validate_reply(const page::HashedMemory& sink, const OfferRequest& offer,
 
 DecodedPull decode_pages(const page::HashedMemory& sink, const OfferRequest& offer,
                          const IndexList& asked, const net::WithPayload<proto::Pulled>& reply,
-                         const std::optional<SharedBases>& shared_bases) {
+                         const std::optional<SharedBases>& shared_bases, const Buffer& room) {
   validate_reply(sink, offer, asked, reply);
   const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
   const IndexList deltas = read_bitmap(reply.body.deltas(), offer.pages.size());
@@ -153,9 +153,9 @@ DecodedPull decode_pages(const page::HashedMemory& sink, const OfferRequest& off
 
   DecodedPull decoded;
   if (!reply.body.has_similar()) {
-    decoded.parts.push_back(
-        {dedup::VerifiedPages::unpack(payload, whole, offer.fingerprints, offer.fingerprinter),
-         {whole_bytes}});
+    decoded.parts.push_back({dedup::VerifiedPages::unpack(payload, whole, offer.fingerprints,
+                                                          offer.fingerprinter, room),
+                             {whole_bytes}});
   } else if (const auto bases = read_bases(sink, reply.body.similar(), shared_bases)) {
     decoded.parts.push_back(decode_similar(offer, whole, reply.body.similar(), payload, *bases));
   } else {

@@ -23,6 +23,7 @@ struct OfferRequest {
   bool repeated = false;                 // under new fingerprints, because the old ones collided
   std::string ticket;                    // for fetches of these fingerprints
   std::vector<page::Proof> proofs = {};  // one for each fingerprint, or none
+  bool allows_large_pull = false;
 };
 
 struct PulledSize {
@@ -78,9 +79,10 @@ struct DecodedPull {
 };
 
 // Destination: validates the reply, rebuilds and hashes its pages, and drops any that is not what
-// was offered. `shared_bases` is absent if one of them could not be found.
+// was offered. `shared_bases` is absent if one of them could not be found. The pages may lie in
+// `room`.
 DecodedPull decode_pages(const page::HashedMemory& sink, const OfferRequest& offer,
                          const IndexList& asked, const net::WithPayload<proto::Pulled>& reply,
-                         const std::optional<SharedBases>& shared_bases);
+                         const std::optional<SharedBases>& shared_bases, const Buffer& room = {});
 
 }  // namespace gangway::transfer

@@ -28,7 +28,8 @@ class ImageKeeper : public PageKeeper {
       : session_(session),
         resident_(store_.add_resident(sink.as_resident())),
         tenant_(store_.id_of_tenant(sink.tenant())),
-        image_(writer_, sink.table().size()) {}
+        image_(writer_, sink.table().size()),
+        secret_(session.record_of_secret(sink.isolated_tenant())) {}
 
   Task<bool> wait_for_room(Priority priority) override {
     const bool waits = !writer_->has_capacity();
@@ -38,13 +39,14 @@ class ImageKeeper : public PageKeeper {
   Task<bool> give_way_to_recoveries() override { return writer_->give_way_to_recoveries(); }
 
   // An image lies in one log, so what comes from anywhere else is stored there too.
-  Presence find(page::Fingerprint fingerprint, bool& saw_failure) override {
+  Presence find(page::Fingerprint fingerprint, bool is_in_memory, bool& saw_failure) override {
     if (const Location location = store_.find_stored(fingerprint, tenant_).location) {
       if (!writer_->lost().contains(location.frame())) return Presence::kToCopy;
       store_.evict(fingerprint, tenant_);
       saw_failure = true;
     }
-    return store_.find(fingerprint).is_fast ? Presence::kToStore : Presence::kAbsent;
+    return is_in_memory || store_.has_staged_or_in_own_log(fingerprint) ? Presence::kToStore
+                                                                        : Presence::kAbsent;
   }
   std::vector<Location> find_stored(
       const dedup::VerifiedPages& pages,
@@ -66,6 +68,12 @@ class ImageKeeper : public PageKeeper {
     written.frame = vault::Frame::make(key_, written.label, packed.span(), plain.size());
   }
   void keep(WrittenPages& written, std::span<const Location> locations) override {
+    if (written.frame && !secret_.empty()) {
+      const std::string record = std::exchange(secret_, {});
+      writer_->append(
+          vault::Frame::make(key_, {.kind = vault::Kind::kRecord}, as_bytes(record), record.size()),
+          {});
+    }
     if (written.frame && session_.is_sharing()) {
       store_.add_own(writer_->log(), locations[0].frame(), written.label, written.pages.hashes,
                      resident_, written.numbers, tenant_);
@@ -90,6 +98,7 @@ class ImageKeeper : public PageKeeper {
   const dedup::ResidentId resident_;
   const dedup::TenantId tenant_;
   replication::ImageBuilder image_;
+  std::string secret_;  // its record, until that is in the log
 };
 
 class CacheKeeper : public PageKeeper {
@@ -97,7 +106,8 @@ class CacheKeeper : public PageKeeper {
   CacheKeeper(dedup::DedupSession& session, const PageSink& sink)
       : session_(session),
         resident_(store_.add_resident(sink.as_resident())),
-        map_(sink.table().size()) {}
+        map_(sink.table().size()),
+        secret_(session.record_of_secret(sink.isolated_tenant())) {}
 
   // A paused guest's pages are few, and never wait.
   Task<bool> wait_for_room(Priority priority) override {
@@ -107,8 +117,9 @@ class CacheKeeper : public PageKeeper {
   }
   Task<bool> give_way_to_recoveries() override { co_return false; }
 
-  Presence find(page::Fingerprint fingerprint, bool& /*saw_failure*/) override {
-    return store_.find(fingerprint).is_fast ? Presence::kToCopy : Presence::kAbsent;
+  Presence find(page::Fingerprint fingerprint, bool is_in_memory, bool& /*saw_failure*/) override {
+    return is_in_memory || store_.has_staged_or_in_own_log(fingerprint) ? Presence::kToCopy
+                                                                        : Presence::kAbsent;
   }
   std::vector<Location> find_stored(const dedup::VerifiedPages& /*pages*/,
                                     std::span<const page::Fingerprint> /*all*/) const override {
@@ -126,15 +137,27 @@ class CacheKeeper : public PageKeeper {
         .compress_to_spill = packed.empty()};
   }
   void keep(WrittenPages& written, std::span<const Location> /*locations*/) override {
-    std::optional<vault::Extent> frame;
+    if (written.cached && !secret_.empty()) {
+      const std::string record = std::exchange(secret_, {});
+      cache_.add({.label = {.kind = vault::Kind::kRecord},
+                  .packed = cache_.copy_in(as_bytes(record)),
+                  .plain_size = record.size()});
+    }
+    std::optional<vault::Extent>& frame = written.cached_at;
     if (written.cached) frame = cache_.add(std::move(*written.cached));
     for (size_t k = 0; k < written.numbers.size(); ++k)
       map_.set(written.numbers[k], frame ? Location::in(*frame, k) : Location(),
                patch_of(written, k));
-    if (session_.is_sharing())
-      store_.add_arrived(written.label.fingerprints, resident_, written.numbers, frame);
+  }
+  Task<> share(std::span<const WrittenPages* const> kept) override {
+    if (!session_.is_sharing()) co_return;
+    std::vector<dedup::MemoryIndex::Arrival> arrivals;
+    for (const WrittenPages* each : kept)
+      arrivals.push_back({each->label.fingerprints, each->numbers, each->cached_at});
+    co_await store_.in_memory().add(resident_, std::move(arrivals));
   }
   void note_zero(PageNumber page) override { map_.set(page, {}); }
+  void note_move(MoveId move) override { store_.note_move(move, resident_); }
 
   bool has(PageNumber page) const override { return !!map_.locations()[page]; }
   Task<> read(PageNumber page, MutableBytes into) const override {
@@ -150,6 +173,7 @@ class CacheKeeper : public PageKeeper {
   dedup::PageCache& cache_ = session_.cache();
   const dedup::ResidentId resident_;
   vault::PageMap map_;
+  std::string secret_;  // its record, until that is in the cache
 };
 
 class StagingKeeper : public PageKeeper {
@@ -171,9 +195,10 @@ class StagingKeeper : public PageKeeper {
   Task<bool> give_way_to_recoveries() override { co_return false; }
 
   // What a guest of this host has is stored too, since it may be gone by the drain.
-  Presence find(page::Fingerprint fingerprint, bool& /*saw_failure*/) override {
+  Presence find(page::Fingerprint fingerprint, bool is_in_memory, bool& /*saw_failure*/) override {
     if (store_.staged().find(fingerprint)) return Presence::kToCopy;
-    return store_.find(fingerprint).is_fast ? Presence::kToStore : Presence::kAbsent;
+    return is_in_memory || store_.has_staged_or_in_own_log(fingerprint) ? Presence::kToStore
+                                                                        : Presence::kAbsent;
   }
   std::vector<Location> find_stored(
       const dedup::VerifiedPages& pages,
@@ -211,11 +236,32 @@ class StagingKeeper : public PageKeeper {
   const vault::LogKey key_ = log_->key();
 };
 
+class NoKeeper : public PageKeeper {
+ public:
+  Task<bool> wait_for_room(Priority /*priority*/) override { co_return false; }
+  Task<bool> give_way_to_recoveries() override { co_return false; }
+  Presence find(page::Fingerprint /*fingerprint*/, bool /*is_in_memory*/,
+                bool& /*saw_failure*/) override {
+    return Presence::kAbsent;
+  }
+  std::vector<Location> find_stored(const dedup::VerifiedPages& /*pages*/,
+                                    std::span<const page::Fingerprint> /*all*/) const override {
+    return {};
+  }
+  void prepare(WrittenPages& /*written*/) const override {}
+  void keep(WrittenPages& /*written*/, std::span<const Location> /*locations*/) override {}
+  void note_zero(PageNumber /*page*/) override {}
+  bool has(PageNumber /*page*/) const override { return false; }
+  Task<> read(PageNumber /*page*/, MutableBytes /*into*/) const override { co_return; }
+  bool counts_crossings() const override { return false; }
+};
+
 }  // namespace
 
 std::unique_ptr<PageKeeper> make_keeper(Keeping keeping, dedup::DedupSession& session,
                                         const PageSink& sink) {
   if (keeping == Keeping::kImage) return std::make_unique<ImageKeeper>(session, sink);
+  if (keeping == Keeping::kNothing) return std::make_unique<NoKeeper>();
   if (keeping == Keeping::kStaged) return std::make_unique<StagingKeeper>(session, sink);
   return std::make_unique<CacheKeeper>(session, sink);
 }

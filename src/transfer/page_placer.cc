@@ -20,6 +20,10 @@ void PagePlacer::record(WrittenPages& written, PulledSize size,
   check_on_loop();
   dedup::DedupSession& session = *destination_.session;
   const bool crossed = written.label.origin != Origin::kRack && !written.numbers.empty();
+  if (!destination_.keeper->counts_crossings()) {
+    if (crossed) acknowledge(written, random_id(), size);
+    return;
+  }
   replication::DurabilityCallbacks callbacks;
   if (crossed) {
     callbacks = session.arrivals_log().note(
@@ -32,11 +36,20 @@ void PagePlacer::record(WrittenPages& written, PulledSize size,
       stored_at.push_back(vault::Location::in(extent, k));
   }
   destination_.keeper->keep(written, stored_at);
-  if (!crossed) return;
-  const dedup::CoreTransfer transfer{
-      written.frame ? dedup::CoreTransfer::id_of(writer.log()->id(), stored_at[0].frame())
-                    : random_id(),
-      written.label.origin, dedup::share_fingerprints(std::move(written.label.fingerprints))};
+  if (crossed) {
+    note_crossing(written, size,
+                  written.frame
+                      ? dedup::CoreTransfer::id_of(writer.log()->id(), stored_at[0].frame())
+                      : random_id(),
+                  std::move(callbacks));
+  }
+}
+
+void PagePlacer::note_crossing(const WrittenPages& written, PulledSize size, uint64_t frame,
+                               replication::DurabilityCallbacks callbacks) const {
+  dedup::DedupSession& session = *destination_.session;
+  const dedup::CoreTransfer transfer{frame, written.label.origin,
+                                     dedup::share_fingerprints(written.label.fingerprints)};
   session.store().core_transfers().add(transfer);
   if (!written.frame) session.records().add(transfer, std::move(callbacks));
   if (!destination_.puller) acknowledge(written, transfer.frame, size);

@@ -22,6 +22,8 @@ class PagePlacer {
               std::vector<vault::Location> stored_at = {});
 
  private:
+  void note_crossing(const WrittenPages& written, PulledSize size, uint64_t frame,
+                     replication::DurabilityCallbacks callbacks) const;
   void acknowledge(const WrittenPages& written, uint64_t transfer, PulledSize size) const;
 
   Destination& destination_;

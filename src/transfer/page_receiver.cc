@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_limit.h"
+#include "base/workers.h"
 #include "transfer/buffer_sink.h"
 #include "transfer/offer_resolver.h"
 
@@ -43,6 +44,10 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   accepted.set_needs_all_fingerprints(!fingerprints);
   if (!fingerprints) co_return accepted;
   write_zeros(zeros);
+  proto::PageCounts& received = destination_.received;
+  received.set_offered(received.offered() + named.size());
+  received.set_offer_bytes(received.offer_bytes() + offer.ByteSizeLong());
+  received.set_wire_bytes(received.page_bytes() + received.offer_bytes());
 
   for (const PageNumber page : named) open_pages_[page] = true;
   ++open_offers_;
@@ -104,8 +109,12 @@ Task<> PageReceiver::watch_offers(std::weak_ptr<bool> is_watching) {
   do {
     co_await sleep(held_offers_ > 0 ? kLookWhileHeld : kLookEvery);
     if (is_watching.expired()) co_return;
-    const size_t held = std::min<size_t>(
-        std::ranges::count_if(resolvers_, &OfferResolver::is_held_up), kMaxHeldOffers);
+    if (destination_.is_source_silent())
+      std::ranges::for_each(resolvers_, &OfferResolver::release_pulls);
+    size_t held = 0;
+    for (const OfferResolver* resolver : resolvers_)
+      held += resolver->is_held_up() ? usual_offers_in(resolver->pages()) : 0;
+    held = std::min(held, kMaxHeldOffers);
     if (std::exchange(held_offers_, held) == held || destination_.puller) continue;
     room_.notify();
     most_held_offers_ = std::max(most_held_offers_, held);
@@ -158,7 +167,8 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .priority = priority,
                              .repeated = offer.attempt() > 0,
                              .ticket = offer.ticket(),
-                             .proofs = {offer.proofs().begin(), offer.proofs().end()}};
+                             .proofs = {offer.proofs().begin(), offer.proofs().end()},
+                             .allows_large_pull = offer.allows_large_pull()};
   const size_t bytes = request.pages.size() * kPageSize;
   const bool lacked_memory = co_await wait_for_memory(bytes);
   OfferResolver resolver(destination_, request);
@@ -171,10 +181,15 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   room_.notify();
   if (error) throw Error(*error);
 
+  proto::PageCounts& received = destination_.received;
+  received.set_found_on_host(received.found_on_host() + result.found_on_host);
+  received.set_found_in_rack(received.found_in_rack() + result.found_in_rack);
   proto::Accepted accepted;
   accepted.set_changed(write_bitmap(result.changed));
-  const page::Digest check =
-      destination_.sink.table().check(all_but(request.pages, result.changed));
+  page::Digest check;
+  co_await on_a_worker(request.pages.size(), [&] {
+    check = destination_.sink.table().check(all_but(request.pages, result.changed));
+  });
   accepted.set_check(check.bytes.data(), kCheckBytes);
   accepted.set_found_on_host(result.found_on_host);
   accepted.set_found_in_rack(result.found_in_rack);

@@ -21,6 +21,7 @@ class PageReceiver {
 
   // Lets pages come as deltas against what this host has staged of that guest.
   void use_staged_versions_of(const std::string& guest);
+  void note_move(MoveId move) { destination_.keeper->note_move(move); }
 
   // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.
   Task<proto::Accepted> accept(const proto::Offer& offer);
@@ -33,6 +34,8 @@ class PageReceiver {
   const std::shared_ptr<dedup::DedupSession>& session() const { return destination_.session; }
 
   replication::ImageBuilder& image() { return *destination_.keeper->image(); }  // for kImage
+  const proto::PageCounts& received() const { return destination_.received; }
+  const page::PageSet& in_offers() const { return open_pages_; }
   bool is_idle() const { return open_offers_ == 0; }
   // An offer has failed half way, so the sink and the image may disagree.
   bool is_broken() const { return broken_; }
@@ -49,7 +52,7 @@ class PageReceiver {
   Destination destination_;
   page::PageSet open_pages_;
   size_t open_offers_ = 0;
-  std::set<const OfferResolver*> resolvers_;
+  std::set<OfferResolver*> resolvers_;
   size_t bytes_being_resolved_ = 0;
   CondVar room_;
   size_t held_offers_ = 0;  // as the source was last told

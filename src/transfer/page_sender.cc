@@ -2,11 +2,25 @@
 
 #include <algorithm>
 
-#include "base/cpu_limiter.h"
 #include "base/memory_limit.h"
-#include "ledger/rules/proofs.h"
+#include "base/workers.h"
+#include "dedup/tenant_secrets.h"
 
 namespace gangway::transfer {
+namespace {
+
+constexpr size_t kPagesInSkip = 128 * kMiB / kPageSize;
+
+bool has_bulk(const page::DigestTable& table) {
+  constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
+  constexpr size_t kLeastChunks = 512 * kMiB / kPageSize / kChunk;
+  size_t chunks = 0;
+  for (size_t page = table.next_nonzero(0); page < table.size() && chunks < kLeastChunks; ++chunks)
+    page = table.next_nonzero(std::min(page + kChunk, table.size()));
+  return chunks == kLeastChunks;
+}
+
+}  // namespace
 
 PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, std::string ticket_key,
                        const rack::Member& member, net::ConnectionPtr connection,
@@ -59,41 +73,62 @@ void PageSender::route(net::Router& router) {
 
 page::PageSet PageSender::due() const { return (unsent_ | source_->stale()) - in_offer_; }
 
+// The destination starts with zeros, so such pages need no offer.
+size_t PageSender::end_of_known_zeros(PageNumber page) const {
+  if (offered_[page] || source_->stale()[page]) return page;
+  size_t end = source_->table().next_nonzero(
+      page, std::min(page - page % kPagesInSkip + kPagesInSkip, unsent_.size()));
+  for (const page::PageSet* others : {&source_->stale(), &offered_, &in_offer_})
+    end = std::min(end, others->find_from(page, end));
+  return end;
+}
+
 Duration PageSender::time_at_cap(size_t pages) const {
   return from_seconds(8.0 * pages * kPageSize /
                       std::max<uint64_t>(member_.view().cap_bits_per_second(), 1'000'000));
 }
 
 Task<size_t> PageSender::send(Filter chosen) {
+  if (last_id_ == 0 && has_bulk(source_->table()))
+    similarity_.expect_bulk(member_.view().cap_bits_per_second());
   size_t count = 0;
   const page::PageSet pages = due();
   for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
     window_.set_memory(queue_limit());
+    const auto is_urgent = [&] { return priority_ == Priority::kUrgent; };
+    const auto joined = [&] { return is_urgent() ? 1 : window_.joined(); };
     co_await changed_.until(
-        [&] { return window_.has_room(in_window(), priority_ == Priority::kUrgent) || failure_; });
+        [&] { return window_.has_room(in_window() + joined() - 1, is_urgent()) || failure_; });
     window_.set_cap(member_.view().cap_bits_per_second());
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;
-    for (const size_t most = window_.pages_in_offer();
+    for (const size_t most = joined() * window_.pages_in_offer();
          next != page::PageSet::npos && batch.size() < most; next = pages.find_next(next)) {
-      if (!chosen(next)) continue;
-      if (!offered_[next] && !source_->stale()[next] && source_->table().digest(next).is_zero()) {
-        unsent_.reset(next);  // the destination starts with zeros
-        counts_.set_zero(counts_.zero() + 1);
+      // So long a run is not left for its turn, since `chosen` would be asked of each page.
+      const bool is_chosen = chosen(next);
+      const size_t zeros =
+          is_chosen || next % kPagesInSkip == 0 ? end_of_known_zeros(next) - next : 0;
+      if (is_chosen ? zeros > 0 : zeros == kPagesInSkip) {
+        counts_.set_zero(counts_.zero() + unsent_.set(next, zeros, false));
+        next += zeros - 1;
         continue;
       }
+      if (!is_chosen) continue;
       in_offer_.set(next);
       batch.push_back(next);
     }
     if (batch.empty()) break;
     count += batch.size();
-    ++running_;
-    spawn("offering pages", [self = shared_from_this(), batch = std::move(batch)]() -> Task<> {
-      if (auto error = co_await try_await(self->offer(batch))) self->fail(std::move(*error));
-      for (const PageNumber page : batch) self->in_offer_.reset(page);
-      --self->running_;
-      self->changed_.notify();
-    });
+    const size_t offers = usual_offers_in(batch.size());
+    running_ += offers;
+    spawn("offering pages",
+          [self = shared_from_this(), batch = std::move(batch), offers]() -> Task<> {
+            if (auto error = co_await try_await(self->offer(batch, offers)))
+              self->fail(std::move(*error));
+            for (const PageNumber page : batch) self->in_offer_.reset(page);
+            self->running_ -= offers;
+            self->changed_.notify();
+          });
   }
   co_return count;
 }
@@ -109,7 +144,7 @@ Task<> PageSender::withdraw_bases(std::span<const PageNumber> pages) {
   if (failure_) throw Error(*failure_);
 }
 
-Task<> PageSender::offer(std::vector<PageNumber> batch) {
+Task<> PageSender::offer(std::vector<PageNumber> batch, size_t joined) {
   co_await withdraw_bases(batch);
   std::vector<PageNumber> stale;
   std::ranges::copy_if(batch, std::back_inserter(stale),
@@ -134,35 +169,33 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
       named.push_back(page);
     }
   }
-  if (!named.empty() || !zeros.empty()) co_await offer_hashed(std::move(named), std::move(zeros));
+  if (!named.empty() || !zeros.empty())
+    co_await offer_hashed(std::move(named), std::move(zeros), joined);
 }
 
-proto::Offer PageSender::open_offer(const std::vector<PageNumber>& named,
-                                    const std::vector<PageNumber>& zeros, uint32_t naming) {
-  const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
-                                          source_->isolated_tenant(), naming);
-  std::vector<page::Fingerprint> fingerprints;
-  fingerprints.reserve(named.size());
-  for (const PageNumber page : named)
-    fingerprints.push_back(fingerprinter(source_->table().digest(page)));
-  proto::Offer offer;
+OfferNamer PageSender::namer(uint32_t naming) const {
+  OfferNamer namer{
+      .table = source_->table(),
+      .fingerprinter = dedup::fingerprinter_of(gang_, source_->isolated_tenant(), naming),
+      .attempt = naming};
+  if (gang_.dedup() == proto::Gang::RACK) namer.ticket_key = ticket_key_;
+  if (gang_.dedup() != proto::Gang::OFF && connection_->peer().rack != member_.rack())
+    namer.prover.emplace(namer.fingerprinter, member_.name(), connection_->peer().name);
+  return namer;
+}
+
+proto::Offer PageSender::open_offer(NamedPages named, const std::vector<PageNumber>& zeros) {
+  proto::Offer offer = std::move(named.offer);
   offer.set_id(++last_id_);
-  if (auto allowance = allowances_.for_offer(named.size(), zeros.size()))
+  if (auto allowance = allowances_.for_offer(named.pages.size(), zeros.size()))
     *offer.mutable_allowance() = std::move(*allowance);
-  write_runs(named, *offer.mutable_pages());
   write_runs(zeros, *offer.mutable_zero_pages());
-  offer.set_attempt(naming);
   offer.set_urgent(priority_ == Priority::kUrgent);
   offer.set_can_wait(can_wait_);
-  if (gang_.dedup() == proto::Gang::RACK && !named.empty())
-    offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
-  if (gang_.dedup() != proto::Gang::OFF && connection_->peer().rack != member_.rack()) {
-    const page::Prover prover(fingerprinter, member_.name(), connection_->peer().name);
-    for (const PageNumber page : named) offer.add_proofs(prover(source_->table().digest(page)));
-  }
-
-  const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
-  open->renamed = naming > 0;
+  offer.set_allows_large_pull(!offer.urgent() && similarity_.codec() != page::Effort::kCore);
+  const auto open = open_[offer.id()] =
+      std::make_shared<Open>(std::move(named.pages), std::move(named.fingerprints));
+  open->renamed = offer.attempt() > 0;
   return offer;
 }
 
@@ -172,7 +205,7 @@ proto::Offer PageSender::offer_again(const proto::OfferAgain& request) {
     throw Error(Error::kInvalid, "that page cannot be offered again");
   }
   open_.clear();
-  proto::Offer offer = open_offer({request.page()}, {}, request.attempt());
+  proto::Offer offer = open_offer(namer(request.attempt()).name({request.page()}), {});
   find_open(offer.id())->stands_alone = true;
   offer.clear_pages();
   write_runs(std::array<PageNumber, 1>{}, *offer.mutable_pages());
@@ -182,9 +215,16 @@ proto::Offer PageSender::offer_again(const proto::OfferAgain& request) {
   return offer;
 }
 
-Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
+Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros,
+                                size_t joined) {
   for (uint32_t naming = 0; naming < page::Fingerprinter::kMaxAttempts; ++naming) {
-    proto::Offer offer = open_offer(named, std::exchange(zeros, {}), naming);
+    NamedPages names;
+    page::Digest check;
+    co_await on_a_worker(named.size(), [&, namer = namer(naming)] {
+      names = namer.name(named);
+      check = namer.table.check(named);
+    });
+    proto::Offer offer = open_offer(std::move(names), std::exchange(zeros, {}));
     const std::shared_ptr<Open> open = find_open(offer.id());
     const proto::Accepted accepted = co_await call_with_fingerprints(offer, open->fingerprints);
     open_.erase(offer.id());
@@ -194,10 +234,12 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
                          .open_offers = in_window(),
                          .queue_delay = connection_->queue_delay(),
                          .pull_time = open->pull_time,
-                         .congested = accepted.congested()});
+                         .congested = accepted.congested(),
+                         .joined = joined});
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
     saw_failure_ |= accepted.saw_failure();
+    is_congested_ = accepted.congested();
 
     const IndexList changed = read_bitmap(accepted.changed(), named.size());
     for (const uint32_t i : changed) {
@@ -207,9 +249,11 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
       counts_.set_lacked_bases(counts_.lacked_bases() + 1);  // its earlier version was the base
     }
     source_->mark_stale(select(named, changed));
-    named = all_but(named, changed);
-    if (accepted.check() == as_text(source_->table().check(named).bytes).substr(0, kCheckBytes))
-      co_return;
+    if (!changed.empty()) {
+      named = all_but(named, changed);
+      check = source_->table().check(named);
+    }
+    if (accepted.check() == as_text(check.bytes).substr(0, kCheckBytes)) co_return;
   }
   throw Error(Error::kCorrupt,
               "the destination's pages keep differing from those that were offered");
@@ -234,114 +278,6 @@ std::shared_ptr<PageSender::Open> PageSender::find_open(uint64_t offer) const {
   const auto found = open_.find(offer);
   if (found == open_.end()) throw Error(Error::kInvalid, "that offer is not open");
   return found->second;
-}
-
-Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call) {
-  const std::shared_ptr<Open> open = find_open(pull.offer());
-  if (!open->first_pull) open->first_pull = now();
-  if (pull.lacked_bases()) take_back(*open, read_bitmap(pull.wanted(), open->pages.size()));
-  const Semaphore::Permit permit = co_await packing_.acquire();
-  if (refuses_pulls_) throw Error(Error::kConflict, "the move is over");
-  ++answering_;
-  proto::Pulled reply;
-  const auto error = co_await try_await(make_reply(open, pull, call), reply);
-  --answering_;
-  if (refuses_pulls_) changed_.notify();
-  if (error) throw Error(*error);
-  co_return reply;
-}
-
-Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const proto::Pull& pull,
-                                           net::Call& call) {
-  IndexList no_delta;
-  for (size_t i = 0; i < open->pages.size(); ++i) {
-    if (no_delta_[open->pages[i]]) no_delta.push_back(i);
-  }
-  const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
-  const Compression compression = co_await similarity_.choose(
-      wanted.size(), open->stands_alone ? Priority::kUrgent : priority_);
-  open->uses_bases |= compression.encoder != nullptr;
-  CodecPolicy::Reply job{.now = now()};
-  const auto encode = [&] {
-    const Duration before = thread_cpu_time();
-    EncodedPull encoded = encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta,
-                                       compression, page::BlockHasher(gang_.secret()));
-    job.worked = thread_cpu_time() - before;
-    job.took = now() - job.now;
-    return encoded;
-  };
-  auto [reply, candidates, own_in_cache] = co_await compute().run(encode, priority_);
-  if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {
-    const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
-                                            source_->isolated_tenant());
-    reply.body.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(),
-                                              {bases.data(), bases.data() + bases.size()}));
-  }
-
-  const IndexList deltas = read_bitmap(reply.body.deltas(), open->pages.size());
-  const IndexList whole = read_bitmap(reply.body.whole(), open->pages.size());
-  const size_t pages = deltas.size() + whole.size();
-  open->pages_pulled += pages;
-  if (open->pages_pulled > open->pages.size())
-    throw Error(Error::kInvalid, "pages were pulled twice");
-  open->deltas.insert(open->deltas.end(), deltas.begin(), deltas.end());
-  for (size_t k = 0; k < candidates.size(); ++k) {
-    open->candidates.emplace(whole[k], std::move(candidates[k]));
-  }
-  const size_t bytes =
-      reply.payload.size() + reply.body.similar().ByteSizeLong() + reply.body.ticket().size();
-  job.pages = pages;
-  job.cap_per_core = member_.view().cap_bits_per_second() / 8.0 / usable_cores();
-  job.idle_share = connection_->idle_share_of_cap();
-  job.queue_delay = connection_->queue_delay();
-  job.lacks_cores = member_.core_wait > 0s || cpu_limiter().has_delayed_lately();
-  similarity_.on_reply(job, priority_);
-  open->bytes += bytes;
-  counts_.set_crossed(counts_.crossed() + pages);
-  counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());
-  counts_.set_own_bases(counts_.own_bases() + reply.body.similar().own_bases_size() + own_in_cache);
-  counts_.set_shared_bases(counts_.shared_bases() + reply.body.similar().shared_bases_size() -
-                           own_in_cache);
-  counts_.set_page_bytes(counts_.page_bytes() + bytes);
-  call.reply_payload = std::move(reply.payload);
-  co_return std::move(reply.body);
-}
-
-// Those pages have not arrived after all. Each can be taken back only once.
-void PageSender::take_back(Open& open, const IndexList& lacking_bases) {
-  const auto forget = [&](uint32_t i) { return open.candidates.erase(i) == 1; };
-  if (lacking_bases.empty() || !std::ranges::all_of(lacking_bases, forget) ||
-      open.pages_acked + lacking_bases.size() > open.pages_pulled) {
-    throw Error(Error::kInvalid, "pages were pulled twice");
-  }
-  similarity_.on_missing_base();
-  open.pages_pulled -= lacking_bases.size();
-  counts_.set_crossed(counts_.crossed() - lacking_bases.size());
-  counts_.set_lacked_bases(counts_.lacked_bases() + lacking_bases.size());
-  changed_.notify();
-}
-
-void PageSender::note(const proto::PullAck& ack) {
-  const std::shared_ptr<Open> open = find_open(ack.offer());
-  const IndexList which = read_bitmap(ack.which(), open->fingerprints.size());
-  if (which.empty() || open->pages_acked + which.size() > open->pages_pulled) {
-    throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
-  }
-  open->pages_acked += which.size();
-  progressed_at_ = now();
-  open->pull_time = now() - *open->first_pull;
-  if (refuses_pulls_) changed_.notify();
-  similarity_.on_ack(ack);
-  counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + ack.plain_bytes() -
-                                     std::min(ack.plain_bytes(), ack.similar_bytes()));
-  for (const uint32_t i : which) {
-    auto candidate = open->candidates.extract(i);
-    // Other guests would look for a base under its first fingerprint.
-    if (candidate && !open->renamed)
-      similarity_.add_base(open->pages[i], std::move(candidate.mapped()));
-  }
-  record_->add({ack.frame(), static_cast<vault::Origin>(ack.origin()),
-                dedup::share_fingerprints(select(open->fingerprints, which))});
 }
 
 Task<> PageSender::all_accepted() {

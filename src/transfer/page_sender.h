@@ -7,6 +7,7 @@
 #include "dedup/core_transfer_log.h"
 #include "rack/member.h"
 #include "replication/allowance.h"
+#include "transfer/offer_namer.h"
 #include "transfer/page_codec.h"
 #include "transfer/send_window.h"
 #include "transfer/similarity_sender.h"
@@ -34,6 +35,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   // Returns how many that was, while the last are still on their way.
   Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
   Task<> all_accepted();
+  const page::PageSet& in_offers() const { return in_offer_; }
   size_t count_due() const { return due().count(); }
   Duration time_at_cap(size_t pages) const;  // uncompressed
 
@@ -76,15 +78,16 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   void take_back(Open& open, const IndexList& lacking_bases);
   Task<> withdraw_bases(std::span<const PageNumber> pages);
   page::PageSet due() const;
+  size_t end_of_known_zeros(PageNumber page) const;
   size_t in_window() const { return running_ - std::min(held_, running_); }
   size_t count_in_flight() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
-  Task<> offer(std::vector<PageNumber> batch);
+  Task<> offer(std::vector<PageNumber> batch, size_t joined);
   Task<proto::Accepted> call_with_fingerprints(proto::Offer& offer,
                                                std::span<const page::Fingerprint> fingerprints);
-  proto::Offer open_offer(const std::vector<PageNumber>& named,
-                          const std::vector<PageNumber>& zeros, uint32_t naming);
-  Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
+  OfferNamer namer(uint32_t naming) const;
+  proto::Offer open_offer(NamedPages named, const std::vector<PageNumber>& zeros);
+  Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros, size_t joined);
 
   const std::unique_ptr<PageSource> source_;
   const proto::Gang gang_;
@@ -102,8 +105,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   page::PageSet no_delta_;  // a delta of it went wrong
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
-  size_t running_ = 0;
-  size_t held_ = 0;  // see proto::OffersHeld
+  size_t running_ = 0;  // offers, as the window counts them
+  size_t held_ = 0;     // see proto::OffersHeld
   SendWindow window_;
   const std::shared_ptr<SenderContext> context_;
   SimilaritySender similarity_;
@@ -116,6 +119,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   proto::PageCounts counts_;
   Time progressed_at_ = now();
   bool saw_failure_ = false;
+  bool is_congested_ = false;  // as the last accepted offer was
 };
 
 }  // namespace gangway::transfer

@@ -27,6 +27,16 @@ class PageSource {
 
   // Copies these pages, as they are now, into consecutive pages of `into`. Any thread.
   virtual void read(std::span<const PageNumber> pages, MutableBytes into) const = 0;
+  // As read(), for pages that are to be sent. Returns for each whether its copy has the table's
+  // tag.
+  virtual std::vector<bool> read_and_check(std::span<const PageNumber> pages,
+                                           MutableBytes into) const {
+    read(pages, into);
+    std::vector<bool> matches(pages.size());
+    for (size_t i = 0; i < pages.size(); ++i)
+      matches[i] = page::tag_of(page::page_at(into, i).data()) == table().tag(pages[i]);
+    return matches;
+  }
 };
 
 }  // namespace gangway::transfer

@@ -1,5 +1,6 @@
 #include "transfer/pull.h"
 
+#include "transfer/large_pull.h"
 #include "transfer/shared_bases.h"
 
 namespace gangway::transfer {
@@ -31,8 +32,10 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
   request.body.set_lacked_bases(again);
   // A lane would take 200 ms to send a lost packet again.
   const bool in_bulk =
-      offer.priority != Priority::kUrgent || offer.pages.size() > kMaxPagesInOffer / 2;
-  const auto reply = co_await destination.pull(request, in_bulk);
+      offer.priority != Priority::kUrgent || offer.pages.size() > kUsualPagesInOffer / 2;
+  const auto frames =
+      split_into_frames(co_await destination.pull(request, in_bulk), offer.pages.size());
+  const auto& reply = frames.front();  // it is the only one if it has bases or deltas
   if (again && reply.body.has_similar()) throw Error(Error::kInvalid, "it used bases again");
 
   page::HashedMemory memory{sink.table(), std::bind_front(&PageSink::read, &sink)};
@@ -51,20 +54,24 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
   const bool measures = reply.body.has_similar() && (destination.keeper->image() != nullptr ||
                                                      destination.savings.should_measure());
   PulledFrame pulled;
+  size_t next = 0;
   const auto decode_and_write = [&](bool from_keeper) {
-    DecodedPull decoded = decode_pages(memory, offer, which, reply, shared_bases);
-    if (!from_keeper && sink.has_failed()) return false;
-    for (PulledPages& part : decoded.parts) {
-      if (part.size.is_similar && measures) {
-        part.pages.packed = page::compress(part.pages.bytes, page::Effort::kCore);
-        part.size.plain_bytes = part.pages.packed.size();
+    for (; next < frames.size(); ++next) {
+      DecodedPull decoded =
+          decode_pages(memory, offer, which, frames[next], shared_bases, room_for_a_frame());
+      if (!from_keeper && sink.has_failed()) return false;
+      for (PulledPages& part : decoded.parts) {
+        if (part.size.is_similar && measures) {
+          part.pages.packed = page::compress(part.pages.bytes, page::Effort::kCore);
+          part.size.plain_bytes = part.pages.packed.size();
+        }
+        pulled.parts.emplace_back(
+            PagePlacer(destination, offer)
+                .write(std::move(part.pages), within_rack ? Origin::kRack : origin),
+            part.size);
       }
-      pulled.parts.emplace_back(
-          PagePlacer(destination, offer)
-              .write(std::move(part.pages), within_rack ? Origin::kRack : origin),
-          part.size);
+      pulled.lacking_bases = std::move(decoded.lacking_bases);
     }
-    pulled.lacking_bases = std::move(decoded.lacking_bases);
     return true;
   };
   if (!co_await compute().run([&] { return decode_and_write(false); }, offer.priority)) {

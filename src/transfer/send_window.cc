@@ -34,12 +34,21 @@ constexpr double kOffersAveraged = 8;
 }  // namespace
 
 // Where the destination has most pages already, short offers would be mostly headers and grants.
+double SendWindow::pages_by_cap() const {
+  return cap_bytes_per_second_ * std::min(to_seconds(kOfferLength) / bytes_per_page_,
+                                          to_seconds(kMaxOfferLength) / kPageSize);
+}
+
 size_t SendWindow::pages_in_offer() const {
-  const double pages = cap_bytes_per_second_ * std::min(to_seconds(kOfferLength) / bytes_per_page_,
-                                                        to_seconds(kMaxOfferLength) / kPageSize);
   const double share = std::min(1.0, offers_ / kMinOffers);
-  const size_t most = std::min(kMaxPagesInOffer, most_pages_ / kMinOffers);
-  return std::max<double>(share * std::min<double>(pages, most), kMinPagesInOffer);
+  const size_t most = std::min(kUsualPagesInOffer, most_pages_ / kMinOffers);
+  return std::max<double>(share * std::min<double>(pages_by_cap(), most), kMinPagesInOffer);
+}
+
+size_t SendWindow::joined() const {
+  const double width = std::min(offers_ * kUsualPagesInOffer, static_cast<double>(most_pages_));
+  const double pages = std::min(pages_by_cap(), width / kMinOffers);
+  return std::clamp<size_t>(pages, kUsualPagesInOffer, kMaxPagesInOffer) / kUsualPagesInOffer;
 }
 
 bool SendWindow::has_room(size_t open_offers, bool urgent) const {
@@ -49,6 +58,14 @@ bool SendWindow::has_room(size_t open_offers, bool urgent) const {
 }
 
 void SendWindow::on_accepted(const Accepted& offer) {
+  for (size_t i = 0; i < offer.joined; ++i) adjust(offer);
+  if (offer.pages == 0) return;
+  const double weight = std::min<double>(offer.joined, 1.0 * offer.pages / pages_in_offer());
+  bytes_per_page_ +=
+      (1.0 * offer.wire_bytes / offer.pages - bytes_per_page_) * weight / kOffersAveraged;
+}
+
+void SendWindow::adjust(const Accepted& offer) {
   // One stall makes all offers slow that were open in it. Only later ones show a slow host.
   const bool is_slow = offer.pull_time > kMaxPullTime;
   if (!is_slow) excused_ = std::max<size_t>(offer.open_offers, kMinOffers) - kMinOffers;
@@ -63,12 +80,9 @@ void SendWindow::on_accepted(const Accepted& offer) {
     offers_ = std::max<double>(offers_ - kStep, kMinOffers);
   } else if (offer.pull_time > kAmplePullTime && offers_ >= kAmpleOffers) {
     offers_ = std::max<double>(offers_ - kStep, kAmpleOffers);
-  } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
+  } else if (!has_room(offer.open_offers + joined() - 1, /*urgent=*/false)) {
     offers_ = std::min<double>(offers_ + kStep, kMaxOffers);
   }
-  if (offer.pages == 0) return;
-  const double weight = std::min(1.0, 1.0 * offer.pages / pages_in_offer()) / kOffersAveraged;
-  bytes_per_page_ += (1.0 * offer.wire_bytes / offer.pages - bytes_per_page_) * weight;
 }
 
 }  // namespace gangway::transfer

@@ -15,16 +15,20 @@ namespace gangway::transfer {
 //
 // While pulls take long, because either end is slow, it narrows further and makes its offers
 // smaller. So a slow host keeps few pages from the other moves that need them.
+//
+// It counts in offers of pages_in_offer(). A wide window under a high cap *joins* several of those
+// into one, since the calls for an offer cost more than its bytes do.
 class SendWindow {
  public:
-  // The bound on what one transfer holds in memory at either end: 128 MiB of pages, compressed.
-  static constexpr size_t kMaxOffers = 32;
+  // The bound on what one transfer holds in memory at either end: 256 MiB of pages, compressed.
+  static constexpr size_t kMaxOffers = 64;
 
   void set_cap(uint64_t bits_per_second) { cap_bytes_per_second_ = bits_per_second / 8.0; }
   void set_memory(uint64_t bytes) { most_pages_ = bytes / kPageSize; }  // for all open offers
 
   size_t pages_in_offer() const;
-  bool has_room(size_t open_offers, bool urgent) const;
+  size_t joined() const;  // how many offers the next should stand for
+  bool has_room(size_t open_offers, bool urgent) const;  // for one more
 
   struct Accepted {
     size_t pages;
@@ -33,11 +37,15 @@ class SendWindow {
     Duration queue_delay;    // at the source, just now
     Duration pull_time{};    // from its first pull until the last of those pages had arrived
     bool congested = false;  // it waited for the destination's vault
+    size_t joined = 1;
   };
   void on_accepted(const Accepted& offer);
 
  private:
   static constexpr size_t kMinOffers = 2;
+
+  double pages_by_cap() const;
+  void adjust(const Accepted& offer);
 
   double cap_bytes_per_second_ = 0;
   size_t most_pages_ = SIZE_MAX;

@@ -21,7 +21,7 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
   for (uint32_t i = 0; i < fingerprints.size(); ++i) {
     if (!fingerprinter.could_give(fingerprints[i]))
       throw Error(Error::kInvalid, "a base has a fingerprint of another dedup domain");
-    (session.store().find(fingerprints[i]).is_fast ? local : by_holder[layout.shared_holders(i)])
+    (session.store().has_at_hand(fingerprints[i]) ? local : by_holder[layout.shared_holders(i)])
         .push_back(i);
   }
 

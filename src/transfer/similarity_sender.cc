@@ -1,5 +1,9 @@
 #include "transfer/similarity_sender.h"
 
+#include <cmath>
+
+#include "dedup/tenant_secrets.h"
+
 #include "base/memory_limit.h"
 
 namespace gangway::transfer {
@@ -13,13 +17,22 @@ SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& 
       connection_(connection),
       host_(std::move(host)) {}
 
+page::Effort SimilaritySender::codec() const {
+  if (!gang_.compress()) return page::Effort::kNone;
+  return (connection_.is_paced() ? host_->codec : codec_in_rack_).choose();
+}
+
+void SimilaritySender::expect_bulk(uint64_t cap_bits_per_second) {
+  connection_.is_paced() ? host_->codec.expect_bulk(cap_bits_per_second / 8.0, now())
+                         : codec_in_rack_.expect_bulk(INFINITY, now());
+}
+
 // Urgent pages are few, and must not wait for bases. Inside a rack there is no cap to save.
 Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
-  if (!gang_.compress()) co_return Compression{.effort = page::Effort::kNone};
-  if (!connection_.is_paced()) co_return Compression();
-  const page::Effort codec = host_->codec.choose();
-  if (codec != page::Effort::kCore || priority == Priority::kUrgent || missed_a_base_)
-    co_return Compression{.effort = codec};
+  if (codec() != page::Effort::kCore || !connection_.is_paced() || priority == Priority::kUrgent ||
+      missed_a_base_) {
+    co_return Compression{.effort = codec()};
+  }
   // Bases and their indexes would grow beyond this host's memory.
   constexpr size_t kBasesBytes = page::BaseCache::kMaxPages * kPageSize;
   if (queue_limit(kBasesBytes) < kBasesBytes) co_return Compression();
@@ -43,8 +56,7 @@ Task<> SimilaritySender::make_encoder() {
         .host = connection_.peer().name};
     sharing = {.cache = {host_, &host_->bases},
                .destination = std::make_shared<page::BaseCache::Holder>(destination),
-               .fingerprinter = page::Fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
-                                                    source_.isolated_tenant())};
+               .fingerprinter = dedup::fingerprinter_of(gang_, source_.isolated_tenant())};
     sharing->prover = {sharing->fingerprinter, own_name_, destination.host};
   }
   const page::HashedMemory memory{source_.table(), std::bind_front(&PageSource::read, &source_)};
@@ -53,7 +65,8 @@ Task<> SimilaritySender::make_encoder() {
 }
 
 void SimilaritySender::on_reply(const CodecPolicy::Reply& reply, Priority priority) {
-  if (priority == Priority::kUrgent || !connection_.is_paced()) return;
+  if (priority == Priority::kUrgent) return;
+  if (!connection_.is_paced()) return codec_in_rack_.on_reply(reply);
   host_->codec.on_reply(reply);
   host_->effort.on_reply(reply.pages, reply.idle_share);
 }
@@ -68,8 +81,9 @@ void SimilaritySender::add_base(PageNumber page, Candidate candidate) {
 }
 
 bool SimilaritySender::remove_bases(std::span<const PageNumber> pages) {
+  if (!encoder_) return false;
   bool used = false;
-  for (const PageNumber page : pages) used |= encoder_ && encoder_->remove_base(page);
+  for (const PageNumber page : pages) used |= encoder_->remove_base(page);
   return used;
 }
 

@@ -17,6 +17,8 @@ class SimilaritySender {
   SimilaritySender(const PageSource& source, const proto::Gang& gang, std::string own_name,
                    const net::Connection& connection, std::shared_ptr<SenderContext> host);
 
+  void expect_bulk(uint64_t cap_bits_per_second);  // as CodecPolicy does
+  page::Effort codec() const;                      // for pages that go without bases
   // For a pull of that many pages.
   Task<Compression> choose(size_t pages, Priority priority);
   void on_reply(const CodecPolicy::Reply& reply, Priority priority);
@@ -37,6 +39,7 @@ class SimilaritySender {
   const std::shared_ptr<SenderContext> host_;
   std::unique_ptr<page::SimilarityEncoder> encoder_;  // made when it is first needed
   Semaphore making_encoder_;
+  CodecPolicy codec_in_rack_;  // no cap applies there, so the host's says nothing
   bool missed_a_base_ = false;
 };
 

@@ -34,16 +34,14 @@ std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_
 }
 
 std::string write_bitmap(const IndexList& which) {
-  std::string bitmap;
-  for (const uint32_t i : which) {
-    bitmap.resize(std::max<size_t>(bitmap.size(), i / 8 + 1));
-    bitmap[i / 8] = static_cast<char>(bitmap[i / 8] | 1 << i % 8);
-  }
+  std::string bitmap(which.empty() ? 0 : std::ranges::max(which) / 8 + 1, 0);
+  for (const uint32_t i : which) bitmap[i / 8] = static_cast<char>(bitmap[i / 8] | 1 << i % 8);
   return bitmap;
 }
 
 IndexList read_bitmap(std::string_view bitmap, size_t size) {
   IndexList which;
+  which.reserve(std::min(size, 8 * bitmap.size()));
   for (size_t at = 0; at < bitmap.size(); ++at) {
     for (uint8_t bits = bitmap[at]; bits != 0; bits &= bits - 1) {
       const size_t i = 8 * at + std::countr_zero(bits);
@@ -80,6 +78,7 @@ std::vector<page::Fingerprint> read_fingerprints(std::string_view bytes, size_t 
 
 std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const IndexList& except) {
   std::vector<PageNumber> rest;
+  rest.reserve(pages.size());
   for (size_t i = 0; i < pages.size(); ++i) {
     if (!std::ranges::binary_search(except, i)) rest.push_back(pages[i]);
   }

@@ -8,12 +8,19 @@
 namespace gangway::transfer {
 
 using dedup::IndexList;
+using dedup::select;
 using Runs = google::protobuf::RepeatedField<uint32_t>;
-constexpr size_t kMaxPagesInOffer = 1024;
+constexpr size_t kUsualPagesInOffer = 1024;  // and the most in one pull or fetch
+constexpr size_t kMaxPagesInOffer = 4 * kUsualPagesInOffer;
 constexpr size_t kMaxZerosInOffer = 4096;
 constexpr size_t kMaxOpenOffers = 64;
-constexpr size_t kMaxHeldOffers = 256;  // beside those: 1 GiB of pages. See proto::OffersHeld
+constexpr size_t kMaxHeldOffers = 256;  // of the usual size, beside those. See proto::OffersHeld
 constexpr size_t kCheckBytes = 12;
+
+// What an offer of that many pages counts for, in a SendWindow and in proto::OffersHeld.
+constexpr size_t usual_offers_in(size_t pages) {
+  return std::max<size_t>((pages + kUsualPagesInOffer - 1) / kUsualPagesInOffer, 1);
+}
 
 // This host's end of the move whose connection a call came on. Throws Error::kDenied.
 template <typename End>
@@ -37,15 +44,6 @@ std::string write_fingerprints(std::span<const page::Fingerprint> fingerprints,
 std::vector<page::Fingerprint> read_fingerprints(std::string_view bytes, size_t fingerprint_bytes,
                                                  size_t count,
                                                  const page::Fingerprinter& fingerprinter);
-
-// The elements at these indexes.
-template <typename List>
-auto select(const List& all, const IndexList& which) {
-  std::vector<std::ranges::range_value_t<List>> chosen;
-  chosen.reserve(which.size());
-  for (const uint32_t i : which) chosen.push_back(all[i]);
-  return chosen;
-}
 
 // The pages whose indexes are not in `except`, which is ascending.
 std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const IndexList& except);

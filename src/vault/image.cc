@@ -100,13 +100,13 @@ Task<> Image::visit_pages(Visitor visit) const {
   }
 }
 
-Task<page::Digest> Image::root() const {
+Task<bool> Image::has_root(std::string root) const {
   page::DigestTable table(pages());
   co_await visit_pages([&](std::span<const PageNumber> some, Bytes content) {
     const auto hashes = page::hash_pages(content);
     for (size_t i = 0; i < some.size(); ++i) table.set(some[i], hashes[i]);
   });
-  co_return co_await table.root(as_bytes(device_state()), Priority::kNormal);
+  co_return co_await table.has_stored_root(std::move(root), page::sha256(as_bytes(device_state())));
 }
 
 }  // namespace gangway::vault

@@ -34,8 +34,8 @@ class Image {
   // Passes every page that is not zero to `visit`, in batches, which is called on another thread.
   using Visitor = std::function<void(std::span<const PageNumber> pages, Bytes content)>;
   Task<> visit_pages(Visitor visit) const;
-  // Reads and hashes every page. The image is right if this is the root that the ledger has.
-  Task<page::Digest> root() const;
+  // Reads and hashes every page. The image is right if it has the root that the ledger has.
+  Task<bool> has_root(std::string root) const;
 
  private:
   ContentsSource contents() const;

@@ -338,7 +338,11 @@ Task<Frame> Log::read(Extent extent) {
 
 Task<Frame::Contents> Log::unpack(Extent extent, Priority priority) {
   if (const Frame* queued = find_queued(extent)) {
+    // A mirror reads 100 records a second. They are not compressed, and cost less than a job does.
+    constexpr size_t kMaxReadAtOnce = 128 * kKiB;
     const Frame frame = *queued;
+    if (frame.kind() == Kind::kRecord && frame.bytes().size() <= kMaxReadAtOnce)
+      co_return frame.unpack();
     co_return co_await compute().run([&] { return frame.unpack(); }, priority);
   }
   const auto file = co_await open_to_read();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "page/lazy_array.h"
 #include "vault/page_reader.h"
 
 namespace gangway::vault {
@@ -10,7 +11,7 @@ class PageMap {
  public:
   explicit PageMap(size_t pages) : locations_(pages), depths_(pages) {}
 
-  std::span<const Location> locations() const { return locations_; }
+  std::span<const Location> locations() const { return locations_.span(); }
 
   // How to store new content for a page, which differs in these blocks from what is set now.
   Patch patch_for(PageNumber page, page::BlockMask blocks) const {
@@ -24,8 +25,8 @@ class PageMap {
   }
 
  private:
-  std::vector<Location> locations_;
-  std::vector<uint8_t> depths_;  // how many patches lie on each page's base
+  page::LazyArray<Location> locations_;
+  page::LazyArray<uint8_t> depths_;  // how many patches lie on each page's base
 };
 
 }  // namespace gangway::vault

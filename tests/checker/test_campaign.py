@@ -11,6 +11,7 @@ from independent.lab import Unsupported
 
 
 @pytest.mark.long
+@pytest.mark.cores(4)
 def test_promises_hold_while_nodes_fail():
     scratch = Path(tempfile.mkdtemp(prefix="gangway-checker-", dir="/var/tmp"))
     try:

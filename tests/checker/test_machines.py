@@ -11,6 +11,9 @@ import pytest
 sys.path.append(str(Path(__file__).parents[2] / "bench/machines"))
 
 import objections
+import timeline
+import weak_machines
+from independent import spread
 from records import Records
 
 SOURCE, DESTINATION, S = "r01-h01", "r02-h01", 10**9
@@ -97,3 +100,42 @@ def test_a_lie_is_caught(tmp_path, words):
     LIES[words](*(machines := true_record()))
     (objection,) = judge(tmp_path, machines)
     assert words in objection
+
+
+def test_the_timeline_shows_the_uplink_the_open_moves_and_the_backlog(tmp_path):
+    source, destination = true_record()
+    source["boots"][0]["samples"] = [[22e6, 4e6], [22e6, 4e6], [0, 2e6], [0, 0]]
+    destination["boots"][0]["samples"] = [[22e6, 4e6], [22e6, 4e6], [0, 9e6], [0, 2e6]]
+    source["drains"][0]["moves"][0] |= {"source": SOURCE, "opened_unix_ms": 21_500}
+    judge(tmp_path, [source, destination])
+    rows = [row.split() for row in timeline.rows(Records([tmp_path]), [SOURCE], 8e6)]
+    assert rows[1] == ["1", "0%", "0", "1"]
+    assert rows[4] == ["4", "50%", "1", "1"]
+    assert rows[11:] == [["11", "0%", "1", "0"], ["12", "0%", "0", "0"], ["13", "0%", "0", "0"]]
+
+
+def test_the_gate_names_thin_links_and_stolen_cores():
+    def machine(host, stolen=0, **rates):
+        return {"host": host, "cores_at_full_link": {"(stolen)": stolen}, **rates}
+
+    limits = [machine(f"s{n}", sent=rate * 1e6) for n, rate in enumerate([600, 500, 400, 86])]
+    limits += [machine(f"d{n}", received=rate * 1e6) for n, rate in enumerate([300, 200, 90])]
+    limits += [machine("control-1", stolen=2), machine("control-2", stolen=2.5)]
+    named = lambda needed: [line.split()[0] for line in weak_machines.find(limits, needed)]
+    assert named(50e6) == ["s3", "d2", "control-2"]
+    assert named(450e6) == ["s2", "s3", "d2", "control-2"]
+
+
+def test_the_checker_reads_a_cancelled_drain_and_names_a_missing_report(tmp_path):
+    def load(*drains):
+        times = dict(command=20, returned=110, listed=115)
+        events = [dict(event=e, ns=at * S, cap=1e9, status=None) for e, at in times.items()]
+        pack = dict(events=events, drains=drains, boots=[], domains={}, one_in=1)
+        (tmp_path / "pack").write_bytes(lzma.compress(json.dumps(pack).encode()))
+        return spread.load([tmp_path / "pack"])
+
+    drain = {"id": "d-1", "places": ["r01"], "safe_to_switch_off": False}
+    calls = [(call.verb, call.end, call.ok) for call in load({"drain": drain, "moves": []}).calls]
+    assert calls[1:] == [("drains cancel", 115, True), ("drains report", 115, True)]
+    with pytest.raises(SystemExit, match="0 of these packs have a drain's report"):
+        load()

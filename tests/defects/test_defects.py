@@ -26,6 +26,8 @@ def as_case(script):
         marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
     if re.search("^# Slow:", text, re.MULTILINE):
         marks.append(pytest.mark.slow)
+    if cores := re.search(r"^# Cores: (\d+)", text, re.MULTILINE):
+        marks.append(pytest.mark.cores(int(cores[1])))
     if "full_rack" in script.name:
         marks.append(pytest.mark.large)
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")

@@ -1,7 +1,10 @@
 """Small domains with no operating system, which a test defines as an administrator would."""
 
+import contextlib
 import json
 import os
+import subprocess
+import threading
 import tomllib
 
 import libvirt
@@ -103,8 +106,23 @@ class Fleet(Hosts):
         wait_for(lambda: has_no_job(domain))
 
     def cut_power(self, host, fault="power-loss", confirm=True):
-        self.lab.command("strike", fault, host, *([] if confirm else ["--no-confirm"]))
-        self._connections.pop(host, None)
+        """`host` may be a rack, or a role such as the coordinator."""
+        for struck in self.lab.command("strike", fault, host, *["--no-confirm"] * (not confirm)):
+            self._connections.pop(struck, None)
+            if not confirm:
+                timer = threading.Timer(3, self._end_connections_to, [struck])
+                timer.daemon = True
+                timer.start()
+
+    def _end_connections_to(self, host):
+        """The other end of that host's move would wait 36 s for it, and then do the same."""
+        with contextlib.suppress(OSError):  # the lab may have gone
+            hosts = self.lab.hosts()
+            if hosts[host]["pid"]:
+                return
+            kill = ["ss", "--kill", "--tcp", "state", "established", "dst", hosts[host]["address"]]
+            for netns in {hosts[other]["netns"] for other in self.uris}:
+                subprocess.run(["ip", "netns", "exec", netns, *kill], capture_output=True)
 
     def wait_until_at_rest(self, name, copy):
         """Returns the only host that has the domain, once no move is left to settle."""

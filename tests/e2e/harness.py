@@ -86,6 +86,16 @@ def etcdctl(lab, *arguments, value=b"", member="control-1"):
     return subprocess.run(command, input=value, stdout=subprocess.PIPE, check=True).stdout
 
 
+def transact(lab, text, member):
+    """etcd drops a write while its lead changes, as it does on a busy disk. So a client repeats it."""
+
+    def attempt():
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return etcdctl(lab, "txn", value=text, member=member)
+
+    return wait_for(attempt)
+
+
 @contextlib.contextmanager
 def paused_in_a_drain(lab, guest, *arguments):
     breakpoints = Breakpoints(lab.layout)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import struct
+import threading
 import tomllib
 
 import libvirt
@@ -11,6 +12,7 @@ from domains import Fleet, disk
 from gangway_lab import processes, tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import wait_for
+from libvirt_relay import SUSPEND, relay_calls
 from virt import has_no_job, libvirtd_of, qemu_processes
 
 SOURCE = "r01-h01"
@@ -102,22 +104,63 @@ def as_the_pause_begins(lab, name, start_drain):
         breakpoints.release(name, "stopping", None)
 
 
-def streamed(domain):
-    """How much of its stream QEMU has written. libvirt may fail to describe a job as that ends."""
+def has_migration_job(domain):
+    """libvirt may fail to describe a job as that ends."""
     with contextlib.suppress(libvirt.libvirtError):
-        return domain.jobStats().get("memory_processed")
+        return domain.jobStats().get("operation") == libvirt.VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT
+
+
+def is_ready_to_save(lab, domain):
+    """The anchor of its job is started when the job's checks have passed."""
+    return any(
+        lab.layout.host(SOURCE).libvirt_run.glob(f"libvirt/gangway/{domain.UUIDString()}.unused")
+    )
 
 
 @contextlib.contextmanager
 def in_last_rounds(lab, guest, max_pause="60s"):
-    """The same, once the guest runs again and QEMU has begun its stream."""
+    """The same, once the guest runs again and has the job in which it will be saved."""
     with after_quiet_stop(lab, guest.name, max_pause) as held:
-        wait_for(lambda: streamed(guest.domain), 120)
+        wait_for(lambda: is_ready_to_save(lab, guest.domain), 120)
         yield held
 
 
+class HeldCalls:
+    """Holds the source's calls to its libvirtd. It restarts that daemon."""
+
+    def __init__(self, lab, fleet):
+        self._hold = lambda procedure, message: None
+        relay_calls(lab, fleet, SOURCE, lambda *call: self._hold(*call) or call[1])
+
+    @contextlib.contextmanager
+    def before(self, is_wanted, start):
+        """Calls start(), and yields its result while the first wanted call is held."""
+        reached, released = threading.Event(), threading.Event()
+
+        def hold(procedure, message):
+            if is_wanted(procedure, message):
+                reached.set()
+                released.wait()
+
+        self._hold = hold
+        try:
+            started = start()
+            wait_for(reached.is_set, 120)
+            yield started
+        finally:
+            released.set()
+
+    def before_the_stop(self, start):
+        """The daemon has had its last look at the guest, which still runs."""
+        return self.before(lambda procedure, _: procedure == SUSPEND, start)
+
+    def before_command(self, command, start):
+        """Of QEMU's monitor."""
+        return self.before(lambda _, message: f'"{command}"'.encode() in message, start)
+
+
 def destroy_in_its_move(domain):
-    """libvirtd 9.0 crashes now and then in the migration's Perform, once it has ended the domain.
+    """libvirtd 9.0 crashes now and then if a domain ends in a migration job.
     What follows must hold without libvirtd, or call restart_crashed_libvirtd() as it waits."""
     may_crash = domain.connect().getLibVersion() // 1000 == 9_000
     try:

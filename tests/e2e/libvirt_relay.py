@@ -8,6 +8,7 @@ import threading
 
 CALL_WITH_FDS = 4  # a type of libvirt's messages
 LOOK_UP, RESUME, LIST, FINISH, CONFIRM = 24, 28, 344, 306, 307  # some of its procedures
+SUSPEND, PREPARE = 34, 303
 
 
 def relay_calls(lab, fleet, host, change):
@@ -16,11 +17,13 @@ def relay_calls(lab, fleet, host, change):
     fleet.configure([host], "guests", libvirt_uri="qemu+unix:///system?socket=/run/relay")
 
 
-def start_relay(lab, fleet, host, change):
+def start_relay(lab, fleet, host, change, name="relay"):
     """Returns its URI for a client outside the lab."""
 
     def calls(client, real):
-        with contextlib.suppress(OSError), real:
+        with contextlib.suppress(OSError), real, contextlib.ExitStack() as at_end:
+            # Also if the client was reset. A close alone does nothing while replies() waits.
+            at_end.callback(real.shutdown, socket.SHUT_RDWR)
             while head := client.recv(28, socket.MSG_WAITALL):
                 length, _, _, procedure, kind = struct.unpack_from(">5I", head)
                 body = client.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b""
@@ -29,7 +32,6 @@ def start_relay(lab, fleet, host, change):
                     byte, descriptors, *_ = socket.recv_fds(client, 1, 1)
                     socket.send_fds(real, [byte], descriptors)
                     os.close(*descriptors)
-            real.shutdown(socket.SHUT_RDWR)
 
     def replies(client, real):
         with contextlib.suppress(OSError):
@@ -46,7 +48,7 @@ def start_relay(lab, fleet, host, change):
             for side in (calls, replies):
                 threading.Thread(target=side, args=(client, real), daemon=True).start()
 
-    path = lab.layout.host(host).libvirt_run / "relay"
+    path = lab.layout.host(host).libvirt_run / name
     listener = socket.create_server(str(path), family=socket.AF_UNIX)
     threading.Thread(target=accept, daemon=True).start()
     return f"qemu+unix:///system?socket={path}"

@@ -82,6 +82,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
         lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=drain)["safe_to_switch_off"]
     )
     call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
+    call("POST /v1/drains/move-first", {"names": ["web-0001"]}, status=400)
     rolled = {"racks": ["r01"], "runner": "7"}
     assert call("POST /v1/roll-plans", rolled)["moves"] == 0
     roll = call("POST /v1/rolls", rolled)["id"]
@@ -107,6 +108,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("POST /v1/hosts/{host}/forget", host="r09-h01")
     call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
     call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)
+    call("POST /v1/vms/forget", {"names": ["web-0001"]}, status=409)
     call("POST /v1/vms/label", {"name": "web-0001", "tenant": "t"}, status=400)
     for careless in ({"guests": []}, {"older_than_seconds": -1}):
         call("POST /v1/images/prune", careless, status=400)
@@ -127,10 +129,13 @@ def test_metrics_and_alerts(lab):
     [cluster] = [scrape.decode() for scrape in scrapes if b"\ngangway_coordinator 1" in scrape]
     assert re.search(r'gangway_drain_guests{drain=".*",state="committed"} 2\n', cluster)
 
-    rules = ROOT / "packaging/alerts.yml"
-    subprocess.run(["promtool", "check", "rules", rules], check=True)
-    for metric in re.findall(r"gangway_\w+", rules.read_text()):
-        assert f"# TYPE {metric} " in cluster
+    for rules in (ROOT / "packaging/alerts.yml", ROOT / "lab/alerts.yml"):
+        subprocess.run(["promtool", "check", "rules", rules], check=True)
+        # Only an open move has that one: see test_controls.py.
+        for metric in set(re.findall(r"gangway_\w+", rules.read_text())) - {
+            "gangway_move_throttle_ratio"
+        }:
+            assert f"# TYPE {metric} " in cluster
 
 
 def test_other_control_hosts_redirect_and_answer_for_their_health(lab):

@@ -5,14 +5,16 @@ import json
 import subprocess
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from gangway_lab import tables
-from harness import BIN, etcdctl, needs_root, scenario, vms, wait_for
+from harness import BIN, needs_root, scenario, transact, vms, wait_for
 from uplinks import fullest_second_into, lowest_cap, peaks
 
 pytestmark = [needs_root, pytest.mark.long]
 STILL = {"dirty": "0kB/s", "pools": {}, "zero": 0, "compress": 1.0}
+FAILING = b'mod("absent") = "1"\n\nput absent ' + b"x" * 500_000 + b"\n\n\n"
 
 
 def status(lab):
@@ -62,7 +64,16 @@ def put_a_follower_in_r01(lab):
     ]
     wait_for(lambda: subprocess.run(too_low, capture_output=True).returncode == 2)
     lab.gangway("rack", "set-cap", "r01", "400Mbps")
+    for member in found["store"]:
+        log = lab.layout.host(member["name"]).store_log
+        wait_for(
+            lambda: log.read_text().split("traffic between members is ")[-1].startswith("limited")
+        )
     return name, config
+
+
+def append_to_the_log(lab, member):
+    assert b"FAILURE" in transact(lab, FAILING, member)
 
 
 def test_a_member_gets_a_log_far_larger_than_the_database_within_the_reserve(lab):
@@ -71,18 +82,39 @@ def test_a_member_gets_a_log_far_larger_than_the_database_within_the_reserve(lab
     name, _ = put_a_follower_in_r01(lab)
     other = min({"control-1", "control-2"} - {name})
     lab.command("strike", "partition", name)
-    failing = b'mod("absent") = "1"\n\nput absent ' + b"x" * 500_000 + b"\n\n\n"
     for _ in range(12):
-        assert b"FAILURE" in etcdctl(lab, "txn", value=failing, member=other)
+        append_to_the_log(lab, other)
     reserve = lowest_cap(lab, "r01") * 1e6 / 2
-    assert reserve < 8 * 12 * len(failing)
+    assert reserve < 8 * 12 * len(FAILING)
 
     def come_back():
         lab.command("undo")
         wait_for(lambda: all(member["healthy"] for member in status(lab)["store"]), 60)
 
     with running(lab, name, "sleep", "600") as inside:
-        assert 8 * len(failing) < fullest_second_into(inside.pid, come_back) <= reserve
+        assert 8 * len(FAILING) < fullest_second_into(inside.pid, come_back) <= reserve
+
+
+def test_a_member_that_is_up_to_date_gets_a_burst_within_the_reserve(lab):
+    """So does one that was away too briefly to count as behind."""
+    lab.up(scenario(vms(count=1, memory="16KiB", **STILL), hosts=(1, 1), cap="400Mbps"))
+    name, _ = put_a_follower_in_r01(lab)
+
+    def healthy_leader():
+        store = status(lab)["store"]
+        leaders = [member["name"] for member in store if member["leader"]]
+        return all(member["healthy"] for member in store) and leaders and leaders[0]
+
+    leader = wait_for(healthy_leader)
+    reserve = lowest_cap(lab, "r01") * 1e6 / 2
+
+    def burst():
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda _: append_to_the_log(lab, leader), range(16)))
+
+    assert reserve < 8 * 16 * len(FAILING)
+    with running(lab, name, "sleep", "600") as inside:
+        assert 8 * len(FAILING) < fullest_second_into(inside.pid, burst) <= reserve
 
 
 @pytest.mark.large

@@ -62,11 +62,18 @@ def test_places_that_could_be_destinations_are_refused(pki, words):
 
 
 @pytest.mark.parametrize(
-    "words", ["r01 r02 --to r03 r04", "--to r03 r01", "--to r03 r04 --dry-run r01 r02"]
+    "words",
+    ["r01 r02 --to r03 r04", "--to r03 r01", "--to r03 r04 --dry-run r01 r02"]
+    + ["--to r03 r01 --dry-run", "--to r03 --to r04 r01 --cap 25G"],
 )
 def test_places_that_stand_apart_from_destinations_are_accepted(pki, words):
     said = execute(*client(pki), "drain", *words.split(), status=1).stderr
     assert "no coordinator answered" in said
+
+
+@pytest.mark.parametrize("words", ["--to r03", "--to r03 --to r04 --dry-run", "r01 --to ,"])
+def test_a_destination_is_never_taken_for_a_missing_place(pki, words):
+    execute(*client(pki), "drain", *words.split(), status=2)
 
 
 @pytest.mark.parametrize("bad", ["no/good=c2", "ca=c2", "c2", "c2=no/good"])

@@ -105,6 +105,11 @@ def test_uncordoning_a_rack_names_its_hosts_that_stay_cordoned(lab):
 def test_pause_resume_and_a_new_cap(lab):
     drain = start_slow_drain(lab)
     assert ask(lab, "drain", "r01", "--detach")["id"] == drain
+    said = lab.gangway("drain", "r01", "--cap", "2G", "--detach", status=1).stderr
+    assert f"`gangway drains set-cap {drain} 2000Mbps`" in said
+    for places in ("r01-h01,r01", "r01-h01, r01"):
+        assert ask(lab, "cordon", places)["places"] == ["r01-h01", "r01"]
+        assert ask(lab, "drain", places, "--detach")["id"] == drain
     assert ask(lab, "drains", "pause")["state"] == "PAUSED"
     wait_for(lambda: ask(lab, "drains", "list")[0]["moves"]["moving"] == 0)
     assert ask(lab, "drains", "resume", drain)["state"] == "RUNNING"

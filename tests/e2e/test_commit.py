@@ -116,3 +116,22 @@ def test_a_control_host_with_a_slow_disk_stops_leading_the_store(lab):
     wait_for(lambda: leaders() - {slow})
     lab.drain("r01")
     assert lab.audit()["moves"]["committed"] == 6
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("moment", ["paused", "resumed"])
+def test_a_move_whose_source_dies_has_no_stats_and_its_pages_still_count(lab, moment):
+    lab.up(scenario(vms(count=1, dirty="0kB/s"), hosts=(1, 2)))
+    planned = json.loads(lab.gangway("drain", "r01", "--dry-run", "--json").stdout)["core_bytes"]
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, moment, None)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: breakpoints.caught_on(GUEST, moment))
+    lab.command("strike", "kill", "r01-h01")
+    breakpoints.release(GUEST, moment, None)
+    lab.command("undo")
+    assert drain.wait(300) == 0
+    report = json.loads(lab.gangway("drains", "report", "--json").stdout)
+    first = report["moves"][0]
+    assert "stats" not in first and first["received"]["crossed"] > 0
+    assert report["drain"]["pages"]["wire_bytes"] > planned / 2

@@ -70,6 +70,21 @@ def test_it_names_what_is_wrong_with_hosts_and_stays_under_the_cap(lab):
     assert "NOT ready: 3 problems" in lab.gangway("doctor", "--max-pause", "60s", status=3).stdout
 
 
+@pytest.mark.long
+@needs_root
+@pytest.mark.parametrize("cap", ["2Mbps", "80Mbps"])
+def test_it_names_a_core_that_drops_jumbo_frames(lab, cap):
+    lab.up(scenario(vms(count=1, memory="1MiB"), hosts=(1, 2), cap=cap))
+    assert not found(doctor(lab), "PROBLEM", "network")
+    hosts = lab.hosts()
+    rule = f"ip daddr {hosts['r02-h01']['address']} meta length > 8900 drop"
+    table = f"table ip test {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}"
+    subprocess.run(["nsenter", "-n", "-t", str(hosts["r01-h01"]["pid"]), "nft", table], check=True)
+    [finding] = found(doctor(lab, status=3), "PROBLEM", "network")
+    assert finding["hosts"] == ["r01-h01"] and "MTU" in finding["remedy"]
+    assert "packets of 9000 bytes do not reach r02-h01" in finding["text"]
+
+
 def domains(lab):
     hosts = Hosts(lab)
     return sorted((h, d.name()) for h in hosts.uris for d in hosts.connection(h).listAllDomains())

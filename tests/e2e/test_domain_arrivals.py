@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import struct
+import subprocess
 import threading
 import time
 
@@ -15,8 +16,9 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from libvirt_relay import FINISH, relay_calls
+from libvirt_relay import FINISH, PREPARE, relay_calls, start_relay
 from virt import (
+    has_no_job,
     Copy,
     has_loaded,
     holders,
@@ -192,8 +194,43 @@ def test_a_domain_that_dies_as_it_resumes_is_reported_and_can_be_started(lab):
     assert any("virsh start" in e["text"] and host in e["text"] for e in lab.events("web"))
 
 
-def test_a_domain_whose_daemon_and_qemu_die_in_finish_is_reported_and_can_be_started(lab):
-    """libvirt ends Finish without the daemon, so others may have resumed the domain since."""
+def suspend_in_a_migration(fleet, host, name):
+    """The migration gets no further than Begin, and its client goes away."""
+    prepares, over = threading.Event(), threading.Event()
+
+    def hold_prepare(procedure, message):
+        if procedure == PREPARE:
+            prepares.set()
+            over.wait()
+            return b""
+        return message
+
+    (other,) = set(fleet.uris) - {SOURCE, host}
+    uri = start_relay(fleet.lab, fleet, other, hold_prepare, "virsh-relay")
+    virsh = subprocess.Popen(["virsh", "-c", fleet.uris[host], "migrate", "--live", name, uri])
+    wait_for(prepares.is_set)
+    domain = fleet.domain(host, name)
+    domain.suspend()
+    virsh.kill()
+    virsh.wait()
+    over.set()
+    wait_for(lambda: has_no_job(domain))
+    assert domain.state() == [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_MIGRATION]
+
+
+def assert_never_ran_twice(lab, name):
+    """Each QEMU logs when it starts and stops running the guest."""
+    running = set()
+    for line in sorted(lab.log(name), key=lambda line: line["monotonic_ns"]):
+        (running.discard if line["event"] == "pause" else running.add)(line["pid"])
+        assert len(running) <= 1
+
+
+@pytest.mark.parametrize(
+    "qemu_dies", ["before Finish", "in Finish", "after Finish", "after a run", "after a copy"]
+)
+def test_a_domain_whose_daemon_and_qemu_die_goes_back_unless_it_may_have_run(lab, qemu_dies):
+    """libvirt ends Finish without the daemon, and others may resume the domain from then on."""
     fleet = Fleet(lab)
     reached, struck = threading.Event(), threading.Event()
 
@@ -210,11 +247,36 @@ def test_a_domain_whose_daemon_and_qemu_die_in_finish_is_reported_and_can_be_sta
     wait_for(reached.is_set)
     qemu, host = next(each for each in qemu_processes(lab, "web").items() if each[1] != SOURCE)
     lab.command("strike", "kill", host)
+    may_have_run = qemu_dies.startswith("after a ")
+    if qemu_dies.startswith("after"):
+        struck.set()
+        wait_for(lambda: has_no_job(fleet.domain(host, "web")))
+    if qemu_dies == "after a run":  # which leaves the same last record as the first case
+        fleet.domain(host, "web").resume()
+        suspend_in_a_migration(fleet, host, "web")
+    if qemu_dies == "after a copy":  # as by a migration whose client died before Confirm
+        fleet.domain(host, "web").coreDump("/run/copy")
+    if qemu_dies == "in Finish":  # which needs QEMU's answers
+        os.kill(qemu, signal.SIGSTOP)
+        struck.set()
+        record = lab.layout.host(host).libvirt_run / "libvirt/qemu/web.xml"
+        wait_for(lambda: "phase='finish3'" in record.read_text())
     processes.kill([qemu])
+    wait_for(lambda: fleet.copy(host, "web").state == "shut off")
     struck.set()
     lab.command("undo", "kill")
-    drain.wait(300)
+    status = drain.wait(300)
+    if not may_have_run:
+        assert status == 0
+        fleet.wait_until_at_rest("web", Copy("running", True, False))
+        assert boots(lab, "web") == len(qemu_processes(lab, "web")) == 1
+        assert qemu not in {line["pid"] for line in lab.log("web")}
+        return assert_never_ran_twice(lab, "web")
     assert fleet.wait_until_at_rest("web", Copy("shut off", True, False)) == host
+    assert not qemu_processes(lab, "web")
+    assert_never_ran_twice(lab, "web")
+    assert lab.log("web")[-1]["event"] == "pause"
+    assert (lab.log("web")[-1]["pid"] == qemu) == (qemu_dies == "after a run")
     wait_for(
         lambda: any("virsh start" in e["text"] and host in e["text"] for e in lab.events("web"))
     )

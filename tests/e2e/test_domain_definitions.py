@@ -93,7 +93,8 @@ def test_checkpoints_follow_a_domain_and_its_source_keeps_a_copy(lab):
     (copy,) = (state_dir(lab, A) / "gangway" / domain.UUIDString()).iterdir()
     assert "db.qcow2" in (copy / "domain.xml").read_text()
     assert "tuesday" in (copy / "checkpoint-0002.xml").read_text()
-    assert copy.name in wait_for(lambda: events(lab, "undefined", "db"))[0]["text"]
+    assert copy.name in fleet.log(A)
+    assert not events(lab, "undefined", "db")
 
     lab.gangway("uncordon", "r01")
     fleet.drain("r02")

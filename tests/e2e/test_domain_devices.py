@@ -1,5 +1,6 @@
 """Domains whose device state is unusual, in its size or in its form."""
 
+import os
 import struct
 
 import pytest
@@ -66,3 +67,25 @@ def test_the_pixels_of_virtio_displays_move_and_count_in_the_forecast(lab):
     before = screen_of(fleet, SOURCE, displays)
     fleet.drain("r01")
     assert screen_of(fleet, fleet.running()["desktop"], displays) == before
+
+
+def test_the_data_of_an_open_vswitch_port_follows_its_domain(lab, monkeypatch):
+    """A stand-in for ovs-vsctl has data for the second card, and logs what it is told."""
+    program, told = lab.folder / "bin/ovs-vsctl", lab.folder / "told"
+    program.parent.mkdir()
+    program.write_text(
+        f"""#!/bin/sh
+        echo "$(hostname) $*" >>{told}
+        case "$*" in *"get Interface tap-2 external_ids:PortData") echo '"<a> & b"' ;; esac"""
+    )
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
+    card = """<interface type='bridge'><source bridge='guests'/><model type='virtio'/>
+        <virtualport type='openvswitch'/><target dev='tap-{}'/></interface>"""
+    fleet = Fleet(lab, hosts=(1, 1))
+    fleet.start(SOURCE, "web", devices=card.format(1) + card.format(2))
+    fleet.wait_until_listed({"web": SOURCE})
+    fleet.drain("r01")
+    (written,) = (line for line in told.read_text().splitlines() if "PortData=" in line)
+    assert written.startswith("r02-h01 ")
+    assert written.endswith('set Interface tap-2 external_ids:PortData="<a> & b"')

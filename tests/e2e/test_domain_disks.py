@@ -54,6 +54,7 @@ def two_disks(folder, name):
 def fleet_with_local_images(lab, hosts=(1, 2)):
     fleet = Fleet(lab, hosts)
     allow = [str(lab.layout.guests), IMAGES, "devices/disk[network]", "source/host", "/var/lib/nbd"]
+    allow.append(f"{IMAGES}.own")
     fleet.configure(list(fleet.uris), "guests", allow=allow)
     return fleet
 
@@ -76,6 +77,7 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
                 f"<pool type='dir'><name>{pool}</name><target><path>{folder}</path></target></pool>"
             )
         image(local(lab, host) / "copied.img", "the same everywhere")
+        image(local(lab, host).with_suffix(".own") / "later.img", "")
     socket = local(lab, SOURCE).parents[1] / "nbd"
     served = image(shared / "served.img", "")
     command = ["qemu-nbd", "-t", "-f", "raw", "-k", "/var/lib/nbd", served]
@@ -100,8 +102,7 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
             image(shared / "new.img", "restored").rename(shared / "replaced.img")
             for old, new in (1, 0), (2, 1), (0, 2):
                 (shared / f"exchanged.{old}").rename(shared / f"exchanged.{new}")
-            image(local(lab, SOURCE) / "later.img", "")
-            later = disk(f"{IMAGES}/later.img")
+            later = disk(f"{IMAGES}.own/later.img")  # from there, no disk moves
             config = libvirt.VIR_DOMAIN_AFFECT_CONFIG
             fleet.domain(SOURCE, "next-boot").attachDeviceFlags(later, config)
             drain = json.loads(fleet.drain("r01", "--json", status=3))

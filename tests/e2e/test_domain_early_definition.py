@@ -26,7 +26,12 @@ def plain_disk(fleet):
 
 def encrypted_disk(fleet):
     base = fleet.lab.layout.guests / "base"
-    key = ["--object", "secret,id=key,data=word", "-o", "key-secret=key,iter-time=10"]
+    key = [
+        "--object",
+        "secret,id=key,data=word",
+        "-o",
+        "key-secret=key,iter-time=10,hash-alg=sha512",
+    ]
     subprocess.run(["qemu-img", "create", "-q", "-f", "luks", *key, base, "8M"], check=True)
     usage = f"<usage type='volume'><volume>{base}</volume></usage>"
     for host in fleet.uris:

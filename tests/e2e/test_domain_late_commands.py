@@ -6,7 +6,7 @@ from harness import needs_root, wait_for
 from last_rounds import Guest, in_last_rounds, patient_fleet
 from test_domain_arrivals import SOURCE, handed_over, start
 from test_virsh_migrate import restart_libvirtd
-from virt import Copy, holders, move_files
+from virt import Copy, has_no_job, holders, move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -37,9 +37,13 @@ def test_an_event_tells_what_may_have_reached_only_the_spare_copy(lab, meanwhile
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     assert fleet.wait_until_at_rest("web", RUNNING) == destination
-    wait_for(lambda: told(lab, "it has left this host"))  # the source's last
-    assert len(told(lab, f"give it again on {destination}")) == loses_job
-    assert len(told(lab, "has not stopped the guest")) == (meanwhile == "destroy")
+    wait_for(lambda: "it has left this host" in fleet.log(SOURCE))  # its last, after each notice
+    for words, is_due in (
+        (f"give it again on {destination}", loses_job),
+        ("has not stopped the guest", meanwhile == "destroy"),
+    ):
+        assert fleet.log(SOURCE).count(words) == is_due
+        wait_for(lambda: len(told(lab, words)) == is_due)
 
 
 @pytest.mark.parametrize("libvirtd", ["stays", "restarts"])
@@ -48,18 +52,17 @@ def test_a_suspend_in_the_last_rounds_outlasts_the_daemon(lab, libvirtd):
     guest = Guest(fleet, "web")
     with in_last_rounds(lab, guest) as (drain, _):
         guest.domain.suspend()
-        wait_for(lambda: "suspended during its move" in fleet.log(SOURCE))
         lab.command("strike", "kill", SOURCE)
         if libvirtd == "restarts":
             restart_libvirtd(fleet)
-        wait_for(lambda: fleet.copy(SOURCE, "web") == RUNNING)
+        wait_for(lambda: has_no_job(fleet.domain(SOURCE, "web")))
     wait_for(lambda: not lab.vms()["web"]["destination"])
     lab.gangway("drains", "cancel")
     lab.command("undo", "kill")
     drain.wait(300)
     wait_for(lambda: not move_files(lab))
     assert guest.states() == {"r01": "paused"}
-    wait_for(lambda: told(lab, "suspended again"))
+    assert [line["event"] for line in lab.log("web")] == ["start", "pause", "resume", "pause"]
 
     fleet.domain(SOURCE, "web").resume()
     fleet.drain("r01")

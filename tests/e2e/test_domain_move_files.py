@@ -19,7 +19,7 @@ def move_file(fleet, host, name):
     return fleet.lab.layout.host(host).libvirt / MOVES / fleet.domain(host, name).UUIDString()
 
 
-@pytest.mark.parametrize("lost", ["run_dir", "libvirtd", "processor time"])
+@pytest.mark.parametrize("lost", ["run_dir", "libvirtd", "clock"])
 def test_a_domain_that_others_resumed_and_suspended_after_finish_stays_suspended(lab, lost):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
@@ -34,15 +34,15 @@ def test_a_domain_that_others_resumed_and_suspended_after_finish_stays_suspended
         empty_run_dir(lab, host)
     elif lost == "libvirtd":
         restart_libvirtd(lab, fleet, host)
-    else:  # as after a run that is too short to be measured
-        (note,) = lab.layout.host(host).libvirt_run.glob("libvirt/gangway/*/arrival")
-        note.write_text(str(10**12))
+    else:  # only its memory shows that it has run
+        (note,) = lab.layout.host(host).libvirt_run.glob("libvirt/gangway/*/loaded-clock")
+        note.unlink()
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {host: Copy("paused", True, False)}
     assert resumes_on(lab, "web", host) == 1
-    if lost == "processor time":
+    if lost == "clock":
         wait_for(lambda: any("virsh resume" in event["text"] for event in lab.events("web")))
 
 

@@ -40,7 +40,7 @@ def test_a_rebooted_host_starts_its_domains_with_every_daemon_down(lab):
     # Nor do the daemons start one that libvirt does not.
     fleet.cut_power(host)
     lab.command("undo")
-    fleet.wait_until_listed({"moved": host, "native": host})
+    wait_for(lambda: fleet.running() == {"moved": host, "native": host})
     assert fleet.copies("manual") == {host: SHUT_OFF}
 
 

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import tty
 from pathlib import Path
 
@@ -154,7 +155,7 @@ def test_other_content_is_foretold_in_a_data_file_and_among_many_base_images(lab
 @pytest.mark.parametrize("when", ["starting", "loading"])
 def test_a_qemu_that_refuses_a_domain_is_asked_once_and_the_dry_run_then_knows(lab, when):
     fleet, program = Fleet(lab), "/var/lib/qemu"
-    fault = "-device no-such-device" if when == "starting" else "-machine hpet=off"
+    fault = "-device pvpanic,no-such-property=1" if when == "starting" else "-machine hpet=off"
     for host in fleet.uris:
         wrapper = lab.layout.host(host).libvirt / "lib/qemu"
         wrapper.write_text(
@@ -165,7 +166,7 @@ def test_a_qemu_that_refuses_a_domain_is_asked_once_and_the_dry_run_then_knows(l
     fleet.configure(OTHERS, "guests", allow=[program])
     fleet.start(SOURCE, "web", devices=f"<emulator>{program}</emulator>")
     fleet.wait_until_listed({"web": SOURCE})
-    cause = "no-such-device" if when == "starting" else "hpet"
+    cause = "no-such-property" if when == "starting" else "hpet"
     (refusal,) = json.loads(fleet.drain("r01", "--json", status=3))["refusals"]
     assert cause in refusal["reason"]
     for host in OTHERS:
@@ -173,6 +174,39 @@ def test_a_qemu_that_refuses_a_domain_is_asked_once_and_the_dry_run_then_knows(l
         assert log.read_text().count("starting up") == 1
     assert cause in refusals_of_dry_run(fleet)["web"]
     assert fleet.copy(SOURCE, "web").state == "running"
+
+
+def test_a_device_that_the_destinations_qemu_lacks_is_foretold(lab):
+    fleet, program = Fleet(lab, hosts=(1, 1)), "/var/lib/qemu"
+    for host in fleet.uris:
+        wrapper = lab.layout.host(host).libvirt / "lib/qemu"
+        hide = "" if host == SOURCE else '| sed -u \'s/"virtio-rng-pci"/"other"/\''
+        wrapper.write_text(
+            f'#!/bin/sh\ncase "$*" in *stdio*) qemu-system-x86_64 "$@" {hide}; exit;; esac\n'
+            'exec /usr/bin/qemu-system-x86_64 "$@"\n'
+        )
+        wrapper.chmod(0o755)
+    fleet.configure(OTHERS[:1], "guests", allow=[program])
+    emulator = f"<emulator>{program}</emulator>"
+    random = "<rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>"
+    fleet.start(SOURCE, "web", devices=emulator + random)
+    fleet.start(SOURCE, "plain", devices=emulator + "<video><model type='vga'/></video>")
+    fleet.wait_until_listed({"web": SOURCE, "plain": SOURCE})
+    (refusal,) = refusals_of_dry_run(fleet).items()
+    assert refusal[0] == "web" and "without the device virtio-rng-pci" in refusal[1]
+
+
+def test_a_pin_to_a_core_that_the_destination_lacks_is_foretold(lab):
+    fleet, core = Fleet(lab, hosts=(1, 1)), min(os.sched_getaffinity(0))
+    (online := lab.folder / "online").write_text(f"{core + 1}\n")
+    fleet.start(SOURCE, "web", f"<cputune><vcpupin vcpu='0' cpuset='{core}'/></cputune>")
+    fleet.wait_until_listed({"web": SOURCE})
+    fleet.drain("r01", "--dry-run")
+    enter = ["nsenter", "--mount", "--target", str(lab.hosts()[OTHERS[0]]["pid"])]
+    subprocess.run(
+        [*enter, "mount", "--bind", online, "/sys/devices/system/cpu/online"], check=True
+    )
+    assert f"it is pinned to {core}" in refusals_of_dry_run(fleet)["web"]
 
 
 def master_of(pid, terminal):

@@ -68,6 +68,7 @@ def test_a_namesake_takes_nothing_from_a_stranded_domain(lab):
     moved.undefine()
     for _ in range(2):
         lab.gangway("vm", "settle", name, "--on", end)
+    wait_for(lambda: f"`virsh start` on {end}" in listed(lab)[stranded]["last_error"])
     fleet.connection(end).lookupByUUIDString(stranded).undefine()
     assert "is unsettled" in refusal(lab, 2, "settle", name, "--on", end)
     wait_for(lambda: not listed(lab))

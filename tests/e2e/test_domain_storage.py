@@ -1,16 +1,18 @@
 """Storage that stalls keeps a domain from moving, and never freezes its guest."""
 
 import contextlib
+import os
 import subprocess
 import threading
 
+import libvirt_qemu
 import nbd
 import pytest
 import slow_disk
 from domains import Fleet, disk
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from last_rounds import SOURCE, after_quiet_stop, patient_fleet, streamed
+from last_rounds import SOURCE, after_quiet_stop, has_migration_job, patient_fleet
 from test_domain_arrivals import start
 from virt import has_no_job, incoming_qemus_held, qemu_processes
 
@@ -84,7 +86,7 @@ def test_an_abort_does_not_freeze_a_guest_whose_disks_server_has_stalled(lab):
     with guest_on_the_network(fleet) as server:
         with after_quiet_stop(lab, "web") as (drain, _):
             wait_until_it_runs_again(fleet)
-            wait_for(lambda: streamed(fleet.domain(SOURCE, "web")))
+            wait_for(lambda: has_migration_job(fleet.domain(SOURCE, "web")))
             server.stalls = lambda host, _: host == SOURCE
             wait_for(server.has_stalled.is_set)
             # The command waits for the stopped host, and the source does not.
@@ -172,3 +174,42 @@ def test_a_destination_that_cannot_reach_the_storage_is_given_up(lab):
         assert tried[0] not in qemu_processes(lab, "web").values()
     assert f"did not finish starting on {tried[0]}" in fleet.log(SOURCE)
     assert "replace-definitions" not in fleet.log(SOURCE)
+
+
+@pytest.mark.parametrize("is_early", [False, True], ids=["in the move", "before the drain"])
+def test_a_guest_stays_if_its_host_has_lost_one_of_its_writes(lab, is_early):
+    """The disk is a sparse file on a full file system, and its page cache takes the write."""
+    fleet, small = Fleet(lab, hosts=(1, 1)), lab.folder / "small"
+    small.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "small", small], check=True)
+    (small / "image").write_bytes(bytes(4096))
+    os.truncate(small / "image", 1 << 20)
+    loop = subprocess.check_output(["losetup", "-f", "--show", small / "image"], text=True).strip()
+    with open(loop):  # it goes away by itself, once nobody has it open
+        subprocess.run(["losetup", "--detach", loop], check=True)
+        subprocess.run(["umount", "--lazy", small], check=True)
+        fleet.configure(list(fleet.uris), "guests", allow=[loop])
+        device = disk(loop).replace("type='file'", "type='block'").replace("file=", "dev=")
+        domain = fleet.start(SOURCE, "web", devices=device)
+    fleet.wait_until_listed({"web": SOURCE})
+
+    def lose_a_write():
+        write = 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write 512k 4k"'
+        libvirt_qemu.qemuMonitorCommand(
+            domain, write, libvirt_qemu.VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP
+        )
+
+    if is_early:  # QEMU's flush at this stop takes the kernel's only report of the error
+        lose_a_write()
+        domain.suspend()
+        domain.resume()
+    with incoming_qemus_held(lab) as is_held:
+        drain = lab.start_drain("r01")
+        wait_for(is_held)
+        if not is_early:
+            lose_a_write()
+    assert drain.wait(300) == 3
+    assert f"could not store what the guest wrote to {loop}" in fleet.drain(
+        "r01", "--dry-run", status=3
+    )
+    assert fleet.running() == {"web": SOURCE}

@@ -28,7 +28,9 @@ def encrypted_disk(lab, fleet):
     for host in fleet.uris:
         secret = fleet.connection(host).secretDefineXML(f"<secret><uuid>{SECRET}</uuid></secret>")
         secret.setValue(b"example")
-    options = "encrypt.format=luks,encrypt.key-secret=s,encrypt.iter-time=10"
+    options = (
+        "encrypt.format=luks,encrypt.key-secret=s,encrypt.iter-time=10,encrypt.hash-alg=sha512"
+    )
     plain = qcow2(lab, "luks", "--object", "secret,id=s,data=example", "-o", options)
     key = f"<encryption format='luks'><secret type='passphrase' uuid='{SECRET}'/></encryption>"
     return plain.replace("</disk>", key + "</disk>")

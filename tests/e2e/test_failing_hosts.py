@@ -34,7 +34,7 @@ def test_chosen_guests_have_moved_although_a_source_is_lost_afterwards(lab):
     script.write_text(f"case $1 in *late*) {HANG};; esac")
     try:
         lab.gangway("vm", "move", *homes, "--to", "r02-h01", "--max-pause", "60s", "--detach")
-        wait_for(lambda: any(event["kind"] == "undefined" for event in lab.events("early")))
+        wait_for(lambda: "it has left this host" in fleet.log("r01-h01"))
         lab.command("strike", "power-loss", "r01-h01", "--no-confirm")
         wait_for(lambda: not all(host["live"] for host in ask(lab, "host", "list")))
         lab.gangway("host", "confirm-off", "r01-h01")

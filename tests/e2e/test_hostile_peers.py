@@ -12,6 +12,7 @@ import json
 import random
 import re
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,7 @@ from gangway_lab import processes
 from harness import execute, paused_in_a_drain, scenario, vms, wait_for
 from https import issue
 from peer import DENIED, Listener, Peer, Refusal, message_types, random_message
+from test_commands import start
 
 MIB = 1 << 20
 STILL = {"dirty": "0kB/s", "compress": 1.0, "zero": 0, "pools": {}}
@@ -145,10 +147,12 @@ def frames_of(lab, host, image):
     [file] = lab.layout.host(host).data_dir.rglob(f"*.{image.log:016x}.log")
     data = file.read_bytes()
     starts = [at for at in range(0, len(data), 4096) if data[at : at + 3] == b"GWF"]
-    return {
-        begin >> 12 << 24 | (end - begin) >> 12 << 8: data[begin:end]
-        for begin, end in zip(starts, starts[1:])
-    }
+    frames = {}
+    for begin, end in zip(starts, starts[1:]):
+        while not any(data[end - 4096 : end]):  # a frame that no image needs has been reclaimed
+            end -= 4096
+        frames[begin >> 12 << 24 | (end - begin) >> 12 << 8] = data[begin:end]
+    return frames
 
 
 class HostileLeader:
@@ -503,7 +507,11 @@ def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
     revision = ledger.call("RegisterHost", "Registration", host=itself)[0].revision
     ledger.call("RegisterHost", host=itself, revision=revision)
     lab.gangway("drains", "set-cap", "80Mbps")
-    assert ask(lab, "drains", "watch")["result"] == "DRAINED"
+    watch = start(lab, "drains", "watch", "--json", stdout=subprocess.PIPE)
+    drain = json.loads(watch.communicate(timeout=600)[0])
+    # It may also have said that it rebooted, and so that those guests of its own went down.
+    assert {each["source"] for each in drain["lost"]} <= {thief}
+    assert (drain["result"], watch.returncode) == ("DRAINED", 3 if drain["lost"] else 0)
     assert_unharmed(lab, 4)
 
 

@@ -14,6 +14,7 @@ from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import Layout
 from harness import BIN, execute, needs_root, scenario, vms, wait_for
+from virt import cluster, linux
 
 
 @pytest.mark.long
@@ -36,6 +37,19 @@ def test_hosts_are_confined_to_their_cores_and_guests_keep_them_busy(lab):
     assert os.sched_getaffinity(daemon) == os.sched_getaffinity(guest)
     assert len(os.sched_getaffinity(guest)) == 1
     wait_for(lambda: processes.cpu_seconds(guest) > 0.5)
+
+
+@needs_root
+@pytest.mark.long
+def test_a_domain_stays_on_its_hosts_cores_although_libvirt_resets_its_affinity(lab):
+    document = cluster(linux("tiny", "tiny", "32MiB"), hosts=(1, 1))
+    document["libvirt"]["ownership"] = True
+    document["racks"][0]["host_cores"] = 1
+    lab.up(document)
+    daemon, qemu = lab.hosts()["r01-h01"]["pid"], lab.log("tiny-0001")[0]["pid"]
+    assert os.sched_getaffinity(qemu) == os.sched_getaffinity(daemon)
+    lab.drain("r01")
+    assert os.sched_getaffinity(lab.log("tiny-0001")[-1]["pid"]) == os.sched_getaffinity(0)
 
 
 def test_a_sync_takes_a_second_while_a_disk_is_slow(tmp_path):
@@ -150,3 +164,13 @@ def test_on_separate_machines_with_a_power_loss(lab):
     assert [fault["do"] for fault in report["faults"]] == ["power-loss"]
     assert report["moves"]["restored"] > 0
     assert 0.5 < report["peak_over_cap"] <= 1
+
+
+@needs_root
+@pytest.mark.long
+def test_a_lab_with_ownership_leaves_no_count_of_users_on_the_builds_kernel(lab):
+    """Gangway would refuse the domains of any later lab whose QEMU has another user."""
+    document = cluster(linux("web", "memory"), hosts=(1, 1), user="root")
+    document["libvirt"]["ownership"] = True
+    lab.up(document)
+    assert "trusted.libvirt.security.ref_dac" not in os.listxattr(BIN / "../lib/gangway-lab/kernel")

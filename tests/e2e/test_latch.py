@@ -21,7 +21,6 @@ from test_domain_arrivals import (
     boots,
     drain_held,
     handed_over,
-    keep_writers_out,
     moves,
     start,
 )
@@ -242,23 +241,32 @@ def test_libvirtd_outlives_a_daemon_that_dies_as_it_opens_the_latch(lab):
     assert drain.wait(300) == 0
 
 
-def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_is_resumed(lab):
+def test_an_arrival_whose_memory_changes_before_it_has_run_goes_back(lab):
     fleet = Fleet(lab)
-    with open(with_disk(lab, fleet, "db")) as holder:
-        lock = lambda _: keep_writers_out(holder)
-        drain, qemu, destination = kill_daemon_after_finish(lab, fleet, "db", lock)
-        before = resumes_on(lab, "db", SOURCE)
-        maps = re.findall(
-            r"^(\w+)-(\w+) rw-p", Path(f"/proc/{qemu}/maps").read_text(), re.MULTILINE
-        )
-        (end,) = [int(end, 16) for begin, end in maps if int(end, 16) - int(begin, 16) == 32 << 20]
-        with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:
-            memory.seek(end - (8 << 20))
-            memory.write(b"it has run")
-        lab.command("undo", "kill")
-        wait_for(lambda: any("virsh resume" in event["text"] for event in lab.events("db")))
+    with_disk(lab, fleet, "db")
+    drain, qemu, destination = kill_daemon_after_finish(lab, fleet, "db")
+    before = resumes_on(lab, "db", SOURCE)
+    with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:
+        memory.seek(max(processes.ram_blocks(qemu), key=len)[24 << 20])
+        memory.write(b"rot")
+    lab.command("undo", "kill")
     assert drain.wait(300) == 0
-    assert fleet.copy(destination, "db").state == "paused"  # somebody may have suspended it
-    fleet.domain(destination, "db").resume()
+    assert "its memory changed before it had run" in fleet.log(destination)
+    assert resumes_on(lab, "db", SOURCE) > before and boots(lab, "db") == 1
+    assert all(line["pid"] != qemu for line in lab.log("db"))
+    assert list(fleet.copies("db").values()) == [RUNNING]
+
+
+def test_an_arrival_that_has_run_for_a_moment_waits_at_its_destination(lab):
+    fleet = Fleet(lab)
+    with_disk(lab, fleet, "db")
+    drain, _, destination = kill_daemon_after_finish(lab, fleet, "db")
+    before, arrived = resumes_on(lab, "db", SOURCE), fleet.domain(destination, "db")
+    arrived.resume()
+    arrived.suspend()
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.copy(destination, "db").state == "paused"
+    arrived.resume()
     wait_for(lambda: fleet.copies("db") == {destination: RUNNING})
     assert resumes_on(lab, "db", SOURCE) == before and boots(lab, "db") == 1

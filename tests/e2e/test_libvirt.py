@@ -3,7 +3,6 @@
 import re
 from xml.etree import ElementTree
 
-import libvirt
 import pytest
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
@@ -54,10 +53,8 @@ def test_domains_are_drained_and_drained_back_and_leave_nothing_behind(lab):
         proof = read_lines(lab.layout.guest_side_log(name))[-1]
         assert proof["ok"] and proof["connection_kept"]
     for log in lab.layout.hosts.glob("*/libvirt/log/libvirt/qemu/*.log"):
-        # A move taints only the copy that it leaves behind, whose migration is logged next.
-        left_behind = (
-            r"tainted: custom-monitor\n.* initiating migration\n.* shutting down, reason=migrated\n"
-        )
+        # A move taints only the copy that it leaves behind, whose end is logged next.
+        left_behind = r"tainted: custom-monitor\n.* shutting down, reason=migrated\n"
         assert "tainted: custom" not in re.sub(left_behind, "", log.read_text())
 
 
@@ -73,7 +70,7 @@ def test_a_run_measures_domains_from_outside(lab):
 
 
 @pytest.mark.long
-def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_remedy(lab):
+def test_a_suspended_domain_whose_state_was_saved_in_vain_still_moves(lab):
     lab.up(cluster(linux("memory")))
     with Observer(lab, "linux-0001") as observer:
         domain = observer.hosts.domain("r01-h01", "linux-0001")
@@ -89,11 +86,10 @@ def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_re
         breakpoints.release("linux-0001", "paused", None)
         wait_for(lambda: "aborted" in lab.layout.host("r01-h01").log.read_text())
         processes.kill(arriving)
-        assert drain.wait(300) == 3
-        assert "`virsh resume` it" in next(lab.layout.drain_reports.glob("*.json")).read_text()
-        assert domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED
-        domain.resume()
-        lab.drain("r01")
+        assert drain.wait(300) == 0
+        ((host, copy),) = observer.hosts.copies("linux-0001").items()
+        assert host.startswith("r02") and copy.state == "paused"
+        observer.hosts.domain(host, "linux-0001").resume()
         observer.wait_for_work()
     observer.assert_never_ran_twice()
 

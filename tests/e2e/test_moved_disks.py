@@ -18,6 +18,7 @@ pytestmark = [needs_root, pytest.mark.long]
 
 THERE = "r02-h01"
 LABEL = "<seclabel model='dac' relabel='no'/>"
+REQUEST = "urn:gangway:old-labels --live --key labels --set <remove/>"
 
 
 def image(lab, name):
@@ -42,19 +43,28 @@ def move(lab, name):
 def test_a_move_leaves_no_label_and_no_lock(lab):
     fleet = fleet_with_owners(lab)
     here = fleet.connection(SOURCE)
-    paths = {name: image(lab, name) for name in ("plain", "moved-before", "labelled", "roots")}
+    names = "plain", "moved-before", "labelled", "roots", "unasked", "transient"
+    paths = {name: image(lab, name) for name in names}
     fleet.start(SOURCE, "plain", devices=qcow2(paths["plain"]))
-    os.chown(paths["moved-before"], QEMU_USER_ID, QEMU_USER_ID)  # no file of root's got the label
-    for name, defined in ("moved-before", ""), ("labelled", LABEL), ("roots", ""):
+    for name in names[1:]:
         paths[name].chmod(0o666)
-        uuid = here.defineXML(xml(name, devices=qcow2(paths[name], defined))).UUIDString()
-        here.createXML(xml(name, f"<uuid>{uuid}</uuid>", qcow2(paths[name], LABEL)))
+        if name != "roots":  # no file of root's got the label
+            os.chown(paths[name], QEMU_USER_ID, QEMU_USER_ID)
+        more = ""
+        if name != "transient":
+            defined = xml(name, devices=qcow2(paths[name], LABEL * (name == "labelled")))
+            more = f"<uuid>{here.defineXML(defined).UUIDString()}</uuid>"
+        here.createXML(xml(name, more, qcow2(paths[name], LABEL)))
+        if name != "unasked":
+            virsh(lab.layout.host(SOURCE), "metadata", name, *REQUEST.split())
 
-    move(lab, "labelled")
-    for flags in 0, libvirt.VIR_DOMAIN_XML_INACTIVE:
-        assert LABEL in fleet.domain(THERE, "labelled").XMLDesc(flags)
-    move(lab, "roots")
-    assert LABEL in fleet.domain(THERE, "roots").XMLDesc()
+    for name in "labelled", "roots", "unasked":
+        move(lab, name)
+        assert LABEL in fleet.domain(THERE, name).XMLDesc()
+    assert LABEL in fleet.domain(THERE, "labelled").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    move(lab, "transient")
+    arrived = fleet.domain(THERE, "transient").XMLDesc()
+    assert LABEL not in arrived and "old-labels" not in arrived
 
     for name in "plain", "moved-before":
         move(lab, name)

@@ -7,8 +7,9 @@ import signal
 import subprocess
 import time
 
+import libvirt
 import pytest
-from domains import NOVA, Fleet
+from domains import NOVA, Fleet, xml
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, needs_root, wait_for
@@ -73,6 +74,8 @@ def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
     assert not report.exists()
     assert "named twice" in roll(lab, "r01", *words, status=2)
     assert "time of day" in roll(lab, *words, "--until", "25:00", status=2)
+    just_past = time.strftime("%H:%M", time.localtime(time.time() - 300))
+    assert "has just passed" in roll(lab, *words, "--until", just_past, status=1)
     assert "is blank" in roll(lab, *RACKS, "--run", " ", status=2)
     assert "About 4 moves" in roll(lab, *words, "--dry-run")
     assert not ask(lab, "rolls", "list")
@@ -117,7 +120,7 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
     managed.destroy()
     assert "its command has failed with status 7" in attempt("exit 7", status=1)
     text = attempt(power(lab, "strike"), "true", "--host-timeout", "1s", status=1)
-    assert f"STOPPED at r01: {SOURCE} (like 1 more) does not answer" in text
+    assert f"STOPPED at r01: {SOURCE} (and 1 more) does not answer" in text
     lab.command("undo", "power-loss")
     assert "its check has failed" in attempt("true", "false", status=1)
     assert ask(lab, "rack", "list")[0]["cordoned"] and noted(lab, "ran") == ["r01", "r01"]
@@ -206,6 +209,10 @@ def test_a_client_that_was_stopped_asks_again_whether_the_rack_is_safe(lab):
         os.kill(libvirtd, signal.SIGCONT)
         wait_for(lambda: latest(lab)["racks"][0]["step"] == "RUNNING")
         time.sleep(2)  # that reply grows old
+        ban = f"/proc/{libvirtd}/root/run/libvirt/gangway.no-starts"
+        wait_for(lambda: os.path.isfile(ban))
+        os.remove(ban)
+        os.mkdir(ban)  # root gets past the ban on starts, and the daemon cannot put it back
         start(lab, fleet, "late")
         client.send_signal(signal.SIGCONT)
         assert (client.wait(120), noted(lab, "ran")) == (3, [])
@@ -269,3 +276,41 @@ def test_a_roll_survives_a_kill_in_each_step(lab, victim):
     assert noted(lab, "ran") == ["r01"] and boots(lab, "web") == 1
     assert ask(lab, "rolls", "report")["moves"]["committed"] == 2
     assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == SOURCE
+
+
+def test_no_domain_starts_in_a_rack_whose_command_may_be_running(lab):
+    """The command was told that the rack is safe, and may be stopped for any time before it acts."""
+    fleet = Fleet(lab, hosts=(1, 1))
+    late = fleet.connection(SOURCE).defineXML(xml("late"))
+    began, go = lab.folder / "began", lab.folder / "go"
+    work = f"touch {began}; until [ -e {go} ]; do sleep 0.1; done"
+    check = f"virsh -c '{fleet.uris[SOURCE]}' start late"
+    words = ["roll", "r01", "--reboots=false", "--run", work, "--check", check]
+    client = subprocess.Popen([BIN / "gangway", "--config", lab.layout.client_config, *words])
+    try:
+        wait_for(began.exists)
+        fleet.start("r02-h01", "elsewhere")
+        for _ in range(2):
+            with pytest.raises(libvirt.libvirtError, match=f"roll {latest(lab)['id']} may switch"):
+                late.create()
+            fleet.restart([SOURCE])
+    finally:
+        go.touch()
+    assert client.wait(120) == 0 and late.isActive()
+
+
+def test_a_host_lifts_its_ban_on_starts_although_it_missed_the_commands_end(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    late = fleet.connection(SOURCE).defineXML(xml("late"))
+    kill = f"{BIN}/gangway-lab strike --dir {lab.layout.root} kill {SOURCE}"
+    roll(lab, "r01", "--reboots=false", "--run", f"{kill}; false", status=1)
+    with pytest.raises(libvirt.libvirtError, match="may switch this host off"):
+        late.create()
+    lab.command("undo", "kill")
+    lab.gangway("rolls", "cancel", "--ended")
+
+    def starts():
+        with contextlib.suppress(libvirt.libvirtError):
+            return late.create() == 0
+
+    wait_for(starts)

@@ -1,4 +1,4 @@
-"""The upgrade, from what the releases of protocols 5, 6 and 7 have stored: see upgrade_live.py."""
+"""The upgrade, from what the releases of protocols 5 to 8 have stored: see upgrade_live.py."""
 
 import base64
 import json
@@ -9,8 +9,8 @@ import pytest
 from domains import Fleet
 from gangway_lab import processes
 from harness import etcdctl, needs_root, wait_for
-from upgrades import CONTROLS, HOME, HOSTS, LOST, OFF, OTHERS, STARTED
-from upgrades import check_upgraded, events_of, is_guarded, processes_of
+from upgrades import CONTROLS, HOME, HOSTS, LOST, OFF, OTHERS, RACKS, STARTED
+from upgrades import check_open_work, check_upgraded, events_of, is_guarded, processes_of
 from virt import move_files
 
 pytestmark = needs_root
@@ -48,18 +48,22 @@ def load_domains(fleet, host, stored):
             domain.suspend()
 
 
-def load(lab, stored):
-    """Returns a cluster whose daemons have all been killed, and whose LOST and OFF have no power."""
-    fleet = Fleet(lab, HOSTS)
+def load(lab, stored, hosts=HOSTS, without_power=(LOST, OFF)):
+    """Returns a cluster whose daemons have all been killed."""
+    fleet = Fleet(lab, hosts)
     for host, each in stored["hosts"].items():
         lab.command("strike", "kill", host)
         load_domains(fleet, host, each)
         load_host(fleet, host, each)
-    for host in (LOST, OFF):
+    for host in without_power:
         subprocess.run(["sync", "-f", lab.layout.host(host).libvirt], check=True)
         fleet.cut_power(host, confirm=False)
     for host in CONTROLS:  # its member of the store runs on
         processes.freeze([lab.hosts()[host]["pid"]])
+    write = lambda: json.loads(etcdctl(lab, "put", "/filler", "", "--write-out", "json"))
+    while write()["header"]["revision"] < stored.get("revision", 0):  # which the records name
+        pass
+    etcdctl(lab, "del", "/filler")
     for key, value in stored["store"].items():
         etcdctl(lab, "put", key, *([] if value else [""]), value=value)
     for host in CONTROLS:
@@ -73,13 +77,22 @@ def bring_back(fleet):
         fleet.wait_for_libvirtd(host)
 
 
-@pytest.mark.parametrize("protocol", [pytest.param(5, marks=pytest.mark.long), 6, 7])
+@pytest.mark.parametrize(
+    "protocol", [pytest.param(n, marks=pytest.mark.long) for n in (5, 7)] + [6, 8]
+)
 def test_what_an_earlier_release_stored_opens_whole(lab, protocol):
     stored = stored_by(protocol)
     fleet = load(lab, stored)
     processes = processes_of(fleet)
     lab.command("undo", "kill")
     check_upgraded(fleet, protocol, stored["readings"], processes, lambda: bring_back(fleet))
+
+
+@pytest.mark.long
+def test_the_cordons_rolls_drains_and_stagings_of_protocol_8_go_on(lab):
+    fleet = load(lab, stored_by("8-open-work"), RACKS, without_power=())
+    lab.command("undo", "kill")
+    check_open_work(fleet, 8)
 
 
 @pytest.mark.long

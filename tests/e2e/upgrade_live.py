@@ -19,6 +19,7 @@ import pytest
 from domains import Fleet, disk, xml
 from harness import BIN, etcdctl, execute, vms, wait_for
 from upgrades import CONTROLS, EMULATED, HOME, HOSTS, LOST, OFF, OTHERS
+from upgrades import HOMES, PAUSE, RACKS, as_bob, check_open_work, roll
 from upgrades import check_upgraded, is_guarded, old_files, processes_of, readings
 from virt import MOVES
 
@@ -107,7 +108,7 @@ def make_history_of_moves(fleet, gangway):
     began, _ = hold_moves_from(fleet, LOST)
     fleet.start(HOME, "moved", autostart=True)
     wait_for(lambda: fleet.running().keys() >= {"moved", EMULATED})
-    gangway("roll", "r01", "--run", "true", "--max-pause", "60s")
+    gangway("roll", "r01", "--run", "true", "--reboots=false", "--max-pause", "60s")
     gangway("cordon", OFF)
     gangway("group", "set", "db", "--separate-hosts", "--max-moving", "1")
     gangway("rack", "set-cap", "r02", "300Mbps")
@@ -170,6 +171,11 @@ def records_in(lab):
     return {key: value for key, value in records.items() if key.startswith(prefixes)}
 
 
+def keep(name, stored):
+    if folder := os.environ.get("GANGWAY_STORED"):
+        Path(folder, f"{name}.json").write_text(json.dumps(stored, indent=1) + "\n")
+
+
 @pytest.fixture(params=os.environ["GANGWAY_OLD_BINS"].split())
 def old(request, lab, monkeypatch):
     """The old release's `gangway`. The lab starts with that release's daemons."""
@@ -202,8 +208,7 @@ def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
 
     check_upgraded(fleet, protocol, before, processes, bring_back, is_confirmed=True)
     assert lab.log(EMULATED) == emulated and lab.vms()[EMULATED]["state"] == "running"
-    if folder := os.environ.get("GANGWAY_STORED"):
-        Path(folder, f"protocol-{protocol}.json").write_text(json.dumps(stored, indent=1) + "\n")
+    keep(f"protocol-{protocol}", stored)
 
 
 def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(lab, old):
@@ -228,54 +233,37 @@ def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(la
     wait_for(lambda: not [log for log in lab.layout.disks.glob("*/vault/*.log")])
 
 
-def test_cordons_drains_and_open_rolls_go_on_after_the_upgrade(lab, old):
-    if protocol_of(old) < 7:
+def test_cordons_drains_stagings_and_open_rolls_go_on_after_the_upgrade(lab, old):
+    if (protocol := protocol_of(old)) < 7:
         pytest.skip("that release has no rolls")
-    fleet, pause = Fleet(lab, hosts=(1,) * 6), ("--max-pause", "60s")
-    homes = {f"vm{n}": f"r0{n}-h01" for n in range(1, 6)}
-    began, go = hold_moves_from(fleet, homes["vm5"])
-    for name, host in homes.items():
+    fleet = Fleet(lab, RACKS)
+    began, go = hold_moves_from(fleet, HOMES["vm5"])
+    for name, host in HOMES.items():
         fleet.start(host, name)
-    fleet.wait_until_listed(homes)
-    old("cordon", *(f"r0{n}" for n in range(1, 6)))  # so that all go to r06
-    roll = lambda rack, run: ("roll", rack, "--run", run, "--return", *pause)
-    old("drain", "r01", *pause)
-    old(*roll("r02", "false"), status=1)
-    old(*roll("r03", "true"), "--reboots", "--host-timeout", "1s", status=1)
-    old(*roll("r04", "kill -9 $PPID"), status=-9)
-    old("drain", "r05", "--detach", *pause)
+    fleet.wait_until_listed(HOMES)
+    old("cordon", *(f"r0{n}" for n in range(1, 7)))  # so that all go to r07
+    execute(old.args[0], *as_bob(lab), "cordon", "r06")
+    old("drain", "r01", *PAUSE)
+    for rack, command, options, status in (
+        ("r02", "false", ["--reboots=false"], 1),
+        ("r03", "true", ["--reboots", "--host-timeout", "1s"], 1),
+        ("r04", "kill -9 $PPID", ["--reboots=false"], -9 if protocol < 8 else 1),
+    ):
+        old("uncordon", rack)  # so that its only cordon is the roll's
+        old(*roll(rack, command), *options, status=status)
+    old("stage", "r06")
+    old("drain", "r05", "--detach", *PAUSE)
     wait_for(began.exists)
-    old("drains", "pause")
+    drains = json.loads(old("drains", "list", "--json").stdout)
+    old("drains", "pause", drains[-1]["id"])
+    header = json.loads(etcdctl(lab, "get", "/", "--write-out", "json"))["header"]
+    # The vaults have only the pages of domains, which take megabytes and are hints.
+    hosts = {host: stored_by(fleet, host) | {"data_dir": {}} for host in fleet.uris}
+    stored = {"store": records_in(lab), "revision": header["revision"], "hosts": hosts}
 
     for host in (*CONTROLS, *fleet.uris):
         upgrade(lab, host)
     go.touch()
-    fleet.wait_until_live()
-    ask = lambda *words: json.loads(lab.gangway(*words, "--json").stdout)
-    assert [rack["cordoned"] for rack in ask("rack", "list")] == [True] * 5 + [False]
-    assert [each["racks"][0]["step"] for each in ask("rolls", "list")] == [
-        "RUNNING",
-        "BOOTING",
-        "RUNNING",
-    ]
-    lab.gangway("drains", "resume")
-    assert ask("drains", "watch")["safe_to_switch_off"]
-    assert all(drain["safe_to_switch_off"] for drain in ask("drains", "list"))
-    for rack in ("r03", "r04"):
-        assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
-
-    lab.gangway("uncordon", "r01", "r05", "--return", *pause)
-    lab.gangway(*roll("r02", "true"), "--reboots=false")
-    assert (
-        "not rebooted"
-        in lab.gangway(
-            *roll("r03", "false"), "--reboots=false", "--host-timeout", "1s", status=1
-        ).stdout
-    )
-    fleet.cut_power(homes["vm3"], confirm=False)
-    lab.command("undo", "power-loss")
-    lab.gangway(*roll("r03", "false"))
-    assert "--ran r04" in lab.gangway(*roll("r04", "false"), status=1).stderr
-    lab.gangway(*roll("r04", "false"), "--ran", "r04", "--reboots=false")
-    assert fleet.running() == homes
-    assert not any(rack["cordoned"] for rack in ask("rack", "list"))
+    check_open_work(fleet, protocol)
+    if protocol >= 8:
+        keep(f"protocol-{protocol}-open-work", stored)

@@ -5,7 +5,8 @@ import json
 
 import libvirt
 import pytest
-from harness import etcdctl, wait_for
+from harness import BIN, etcdctl, execute, wait_for
+from https import issue
 from virt import FENCED, Copy, move_files
 
 HOME, LOST, OFF = "r01-h01", "r01-h02", "r01-h03"
@@ -13,6 +14,10 @@ OTHERS = "r02-h01", "r02-h02"
 CONTROLS = "control-1", "control-2", "control-3"
 HOSTS = 3, 2
 EMULATED = "web-0001"
+# The cluster with open work.
+RACKS = (1,) * 7
+HOMES = {f"vm{n}": f"r0{n}-h01" for n in range(1, 7)}
+PAUSE = "--max-pause", "60s"
 STARTED, SHUT_OFF = Copy("running", True, True), Copy("shut off", True, True)
 
 
@@ -32,6 +37,10 @@ def readings(gangway, image, protocol):
     }
 
 
+def is_all_zeros(value):
+    return all(map(is_all_zeros, value.values())) if isinstance(value, dict) else not value
+
+
 def assert_includes(new, old, path=""):
     """Replies may have gained fields, and lists may have grown. Safety is judged anew."""
     if isinstance(old, dict):
@@ -39,6 +48,8 @@ def assert_includes(new, old, path=""):
             old = old | {"abort_cause": "NOT_ABORTED"}  # earlier releases gave the field's zero
         for key in old.keys() - {"safe_to_switch_off", "not_safe_because", "inactive_domains"}:
             if (key, old[key]) == ("other_holder", ""):  # a verdict no longer has this field
+                continue
+            if key == "stats" and key not in new and is_all_zeros(old[key]):  # its source told none
                 continue
             assert_includes(new[key], old[key], f"{path}/{key}")
     elif isinstance(old, list):
@@ -152,6 +163,53 @@ def check_upgraded(fleet, protocol, before, processes, bring_back, is_confirmed=
     fleet.drain(HOME)
     assert list(fleet.copies("own").values()) == [STARTED]
     assert lab.vms()["own"]["group"] == "db"
+
+
+def roll(rack, command):
+    return "roll", rack, "--run", command, "--return", *PAUSE
+
+
+def as_bob(lab):
+    """The options with which `gangway` is another administrator's."""
+    if not (config := lab.folder / "bob.toml").exists():
+        issue(lab, "admin", "bob")
+        config.write_text(lab.layout.client_config.read_text().replace("/lab.", "/bob."))
+    return "--config", config
+
+
+def check_open_work(fleet, protocol):
+    """r01 is drained, r02 to r04 are in rolls, r05 has a paused drain, and r06 is staged."""
+    lab = fleet.lab
+    fleet.wait_until_live()
+    ask = lambda *words: json.loads(lab.gangway(*words, "--json").stdout)
+    bob = lambda *words, **how: execute(BIN / "gangway", *as_bob(lab), *words, **how)
+    assert [rack["cordoned"] for rack in ask("rack", "list")] == [True] * 6 + [False]
+    steps = [each["racks"][0]["step"] for each in ask("rolls", "list")]
+    assert steps == ["RUNNING", "BOOTING", "RUNNING"]
+    *_, staging, paused = (drain["id"] for drain in ask("drains", "list"))
+    lab.gangway("drains", "resume", paused)
+    assert ask("drains", "watch", paused)["safe_to_switch_off"]
+    assert ask("drain", "r06", *PAUSE)["id"] == staging
+    assert all(drain["safe_to_switch_off"] for drain in ask("drains", "list"))
+    for rack in ("r03", "r04"):
+        assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
+    if protocol >= 8:  # whose cordons had holders
+        for rack in ("r01", "r02"):
+            assert "stays cordoned for lab" in bob("uncordon", rack, status=1).stderr
+        assert "stays cordoned for bob" in lab.gangway("uncordon", "r06", status=1).stderr
+        bob("uncordon", "r06")
+
+    lab.gangway("uncordon", "r01", "r05", "r06", "--return", *PAUSE)
+    lab.gangway(*roll("r02", "true"), "--reboots=false")
+    again = *roll("r03", "false"), "--reboots=false", "--host-timeout", "1s"
+    assert "not rebooted" in lab.gangway(*again, status=1).stdout
+    fleet.cut_power(HOMES["vm3"], confirm=False)
+    lab.command("undo", "power-loss")
+    lab.gangway(*roll("r03", "false"))
+    assert "--ran r04" in lab.gangway(*roll("r04", "false"), status=1).stderr
+    lab.gangway(*roll("r04", "false"), "--ran", "r04", "--reboots=false")
+    assert fleet.running() == HOMES
+    assert not any(rack["cordoned"] for rack in ask("rack", "list"))
 
 
 def events_of(lab, actor, subject):

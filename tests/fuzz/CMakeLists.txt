@@ -30,4 +30,4 @@ fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pa
        vault/page_reader.cc page/delta.cc page/compression.cc)
 fuzzer(similarity 20000 page page/similarity/decoder.cc page/similarity/pointer_filter.cc
        page/compression.cc)
-fuzzer(qemu_stream 30000 libvirt_qemu libvirt/qemu/stream.cc)
+fuzzer(qemu_stream 30000 libvirt_qemu libvirt/qemu/stream.cc libvirt/qemu/domain_memory.cc)

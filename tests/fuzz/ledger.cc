@@ -8,7 +8,7 @@
 
 #include "base/json.h"
 #include "ca/authority.h"
-#include "control/records.h"
+#include "control/state/records.h"
 #include "etcd/gateway.h"
 #include "fuzz/fuzzer.h"
 #include "ledger/rules/proofs.h"

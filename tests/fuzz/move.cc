@@ -7,7 +7,7 @@
 #include "fuzz/fuzzer.h"
 #include "move/guest_pages.h"
 #include "support/inert_guest.h"
-#include "transfer/page_codec.h"
+#include "transfer/large_pull.h"
 #include "vault/page_reader.h"
 
 namespace gangway::fuzz {
@@ -109,6 +109,9 @@ std::vector<std::string> seeds() {
                                              pull.payload.span(),
                                              /*no_delta=*/{0, 1}, {}, page::BlockHasher(1))
                           .reply;
+  const auto in_frames = transfer::encode_in_frames(*move::as_source(ends().source), ends().all,
+                                                    ends().all, page::Effort::kLeast)
+                             .reply;
   proto::BeginMove begin;
   begin.set_zero_chunks(transfer::write_bitmap({0}));
   proto::PullAck ack;
@@ -120,6 +123,7 @@ std::vector<std::string> seeds() {
   return {input_of('o', offer, {}),
           input_of('p', pull.body, pull.payload),
           input_of('r', pulled.body, pulled.payload),
+          input_of('r', in_frames.body, in_frames.payload),
           input_of('b', begin, {}),
           input_of('l', ack, {}),
           input_of('c', list, {})};
@@ -142,9 +146,13 @@ void try_input(Bytes input) {
   if (proto::Pulled pulled; input[0] == 'r' && pulled.ParseFromString(body)) {
     const page::HashedMemory sink{ends().sink.table(),
                                   std::bind_front(&transfer::PageSink::read, &ends().sink)};
-    for (const auto& crossed :
-         transfer::decode_pages(sink, ends().offer, ends().all, {pulled, payload}, std::nullopt)
-             .parts) {
+    std::vector<transfer::PulledPages> parts;
+    for (const auto& frame : transfer::split_into_frames({pulled, payload}, kPages)) {
+      std::ranges::move(
+          transfer::decode_pages(sink, ends().offer, ends().all, frame, std::nullopt).parts,
+          std::back_inserter(parts));
+    }
+    for (const auto& crossed : parts) {
       for (size_t i = 0; i < crossed.pages.size(); ++i) {
         const Bytes original = page::page_at(bytes_of(*ends().source), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));

@@ -66,8 +66,7 @@ void try_input(Bytes input) {
     const auto connection = std::make_shared<net::Connection>(std::move(ours), daemon.router, 1h);
     connection->start();
     both.start([&]() -> Task<> { co_await connection->call<proto::GuestReply>(proto::Done()); });
-    hostile->write(input);
-    co_await try_await(hostile->drain());
+    co_await try_await(hostile->send({Buffer::copy_of(input)}));
     shutdown(ends[0], SHUT_WR);
     co_await connection->watch();
     co_await try_await(both.join());

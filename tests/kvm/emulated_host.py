@@ -10,9 +10,10 @@ ROOT = Path(__file__).resolve().parents[2]
 PARTS = BIN.parent / "lib/gangway-lab/kvm"
 
 
-def execute(folder, kernel, words, limit=3600):
+def execute(folder, kernel, words, limit=3600, nodes=1):
     """Returns whether the command succeeded. What it has printed is in `folder`/output."""
     command = [ROOT / "lab/kvm/run", "--kernel", PARTS / kernel, "--share", folder]
+    command += ["--nodes", str(nodes)]
     command += ["--cores", "6", "--memory", "6G", "--limit", str(limit), "--", *words]
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder / "output", "w") as output:

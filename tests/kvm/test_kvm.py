@@ -4,6 +4,7 @@ import json
 import shlex
 
 import emulated_host
+import pytest
 from harness import BIN
 
 PAGES = (256 << 20) // 4096
@@ -17,6 +18,7 @@ SCRIPT = f"""set -e
     exec /usr/bin/python3 tests/kvm/inside.py "$0" moves 1 1"""
 
 
+@pytest.mark.cores(4)
 def test_a_kvm_domain_has_the_short_pause_and_arrives_unchanged(tmp_path):
     succeeded = emulated_host.execute(tmp_path, "6.12", ["sh", "-c", SCRIPT, tmp_path])
     assert succeeded, (tmp_path / "output").read_text()

@@ -200,6 +200,25 @@ def test_planted_in_the_arrivals(tmp_path):
     assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])
 
 
+def test_the_last_pages_of_a_host_whose_neighbours_are_all_out_have_no_mirror(tmp_path):
+    def out(hosts, at=2, until=9):
+        for host in hosts:
+            yield struck("partition", host, at)
+            yield event("undone", until, do="partition", hosts=[host])
+
+    neighbours = [host for host in DEMO.racks["r02"].hosts if host != FIRST]
+    unkept = batch(tmp_path, FIRST, [b"a"], kept=False, seconds=20)
+    assert check_pages([unkept], *out(neighbours, until=21)) == ""
+    assert "never kept" in check_pages([unkept], *out(neighbours[1:], until=21))
+    assert "never kept" in check_pages([unkept], *out(neighbours))
+    assert "never kept" in check_pages([unkept], *out(neighbours, at=22, until=30))
+    later = batch(tmp_path, FIRST, [b"b"], kept=False, seconds=26)
+    assert "1 pages reached" in check_pages([unkept, later], *out(neighbours, until=30))
+    # They still count as duplicates.
+    earlier = batch(tmp_path, SECOND, [b"a"], seconds=1)
+    assert "reached a rack again" in check_pages([earlier, unkept], *out(neighbours, until=21))
+
+
 def test_a_short_count_needs_all_three_witnesses_out_an_unsynced_batch_and_an_admission(tmp_path):
     unsynced, synced = batch(tmp_path, FIRST, [b"a"]), batch(tmp_path, FIRST, [b"a"], synced=True)
     three = [struck("power-loss", host, 2) for host in (SOURCE, FIRST, SECOND)]

@@ -100,3 +100,50 @@ def test_a_complaint_names_the_file_the_line_and_the_key(tmp_path, old, new, com
     with pytest.raises(BadInput) as raised:
         load(tmp_path, GOOD.replace(old, new))
     assert f"s.toml{complaint}" in str(raised.value)
+
+
+LOCAL_DISKS = Path(__file__).parents[2].joinpath("scenarios/local-disks.toml").read_text()
+
+
+def test_local_disks_have_their_values_and_defaults(tmp_path):
+    overlay, raw = load(tmp_path, LOCAL_DISKS).guests[-1].family.disks
+    assert (overlay.device, overlay.base.racks, overlay.dirty) == ("vda", ("r01", "r02"), 0)
+    assert (overlay.pools, overlay.hot) == ({"packages": 0.5}, 0.05)
+    assert (raw.device, raw.format, raw.base, raw.uses) == ("vdb", "raw", None, 2 << 30)
+
+
+@pytest.mark.parametrize(
+    "old, new, complaint",
+    [
+        ('uses = "2GiB"', 'uses = "9GiB"', "vms.disks.uses: '9GiB' is out of range"),
+        ('uses = "2GiB"', 'uses = "4KiB"', "vms.disks.uses: '4KiB' is out of range"),
+        ('format = "raw"', 'format = "vmdk"', "vms.disks.format: 'vmdk' is out of range"),
+        ("hot = 0.1", 'base = "debian"', "vms.disks.base: only a qcow2 disk can have a base"),
+        ("hot = 0.1", 'base = "ubuntu"', "vms.disks.base: 'ubuntu' is out of range"),
+        ("hot = 0.1", "pools = { debian = 0.6, packages = 0.6 }", "vms.disks.pools: these shares"),
+        ("hot = 0.1", "cold = 0.9", "vms.disks.cold: unknown key"),
+        ("[bases.debian]", '[bases."../etc"]', "bases.../etc: '../etc' is out of range"),
+    ],
+)
+def test_a_complaint_about_a_disk_names_its_own_line(tmp_path, old, new, complaint):
+    line = LOCAL_DISKS.splitlines().index(old) + 1
+    with pytest.raises(BadInput) as raised:
+        load(tmp_path, LOCAL_DISKS.replace(old, new))
+    assert f"s.toml:{line}: {complaint}" in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "old, new, complaint",
+    [
+        (
+            "[bases.debian]",
+            '[bases.debian]\nracks = ["r02"]',
+            "the hosts of r01 do not have debian",
+        ),
+        ('size = "10GiB"', 'size = "512MiB"', "debian is larger than this disk"),
+        ('qemu = { role = "scripted", uses = "320MiB" }', "", "only a domain with the role"),
+    ],
+)
+def test_a_disk_that_cannot_be_made_is_refused(tmp_path, old, new, complaint):
+    with pytest.raises(BadInput, match=complaint):
+        load(tmp_path, LOCAL_DISKS.replace(old, new))

@@ -1,5 +1,7 @@
 """The driver's gate, repair and refusals. test_driver.py runs these with Nova's packages."""
 
+import ast
+import inspect
 import threading
 from datetime import datetime
 from functools import partial
@@ -7,10 +9,15 @@ from types import SimpleNamespace
 from unittest.mock import ANY, MagicMock
 
 import pytest
-from gangway_nova import entries
-from nova import exception, objects
+import sqlalchemy
+from gangway_nova import entries, threads
+from nova import exception, objects, utils
+from nova.compute import power_state
+from nova.compute.manager import ComputeManager
 from nova.network.model import VIF, NetworkInfo
-from small_nova import PATIENCE, SmallNova, database, in_background
+from nova.virt import event as virt_events
+from nova.virt.event import LifecycleEvent
+from small_nova import HOSTS, PATIENCE, SmallNova, database, in_background
 
 ALLOWED = {"allowed": True, "reason": ""}
 
@@ -44,6 +51,46 @@ def refused(text):
 
 
 # ---- The gate
+
+
+def test_each_entry_of_novas_manager_is_classed():
+    classes = entries.ORDERS, entries.CALLS, entries.UNDOINGS, entries.BEGINNINGS, entries.FREE
+    classed = sum(classes, [])
+    (manager,) = ast.parse(inspect.getsource(ComputeManager)).body
+    public = {
+        each.name
+        for each in manager.body
+        if isinstance(each, ast.FunctionDef) and each.name[0] != "_"
+        if "instance" in [argument.arg for argument in each.args.args]
+    }
+    assert len(classed) == len(set(classed)) and public <= set(classed)
+    assert set(classed) - public <= {"allow_share", "deny_share", "get_rdp_console"}
+
+
+def test_a_guarded_entry_is_still_a_method_for_which_a_shutdown_waits(nova):
+    nova.start()
+    assert inspect.ismethod(nova.manager.attach_volume)
+
+
+def test_the_end_of_one_move_does_not_hide_another_from_an_order(nova):
+    class EndsWhenItIsRead:
+        @property
+        def claim(self):
+            nova.driver._end(nova.context, self, "stayed")
+            return SimpleNamespace(instance="other")
+
+    nova.start()
+    nova.driver._end = lambda _, departure, __: nova.driver._departures.discard(departure)
+    nova.driver._departures.append(EndsWhenItIsRead())
+    nova.driver._departures.append(SimpleNamespace(claim=SimpleNamespace(instance=nova.uuid)))
+    assert nova.driver._is_moving(nova.uuid)
+
+
+def test_threads_that_wait_keep_no_other_from_starting():
+    all_wait = threading.Barrier(100, timeout=PATIENCE)
+    for _ in range(all_wait.parties - 1):
+        threads.spawn(all_wait.wait)
+    all_wait.wait()
 
 
 @pytest.mark.parametrize(
@@ -90,6 +137,18 @@ def test_a_ports_deletion_is_left_to_nova_if_nothing_moves(nova):
     nova.start()
     delete_port(nova)
     assert nova.own.external_instance_event.called and not nova.own.detach_interface.called
+
+
+def cache_ports(nova, *ports):
+    change = {"network_info": NetworkInfo(map(VIF, ports)).json()}
+    database.instance_info_cache_update(nova.context, nova.uuid, change)
+
+
+def test_a_deleted_port_that_a_renewal_writes_back_leaves_the_cache(nova):
+    nova.start()
+    nova.own.external_instance_event.side_effect = lambda *_: cache_ports(nova, "kept", "deleted")
+    delete_port(nova)
+    assert [vif["id"] for vif in nova.instance().get_network_info()] == ["kept"]
 
 
 def test_a_move_does_not_overtake_an_order_that_is_under_way(nova):
@@ -165,6 +224,19 @@ def test_an_unshelving_first_unplugs_what_a_rollback_has_left(nova, is_here):
     nova.manager.unshelve_instance(nova.context, instance=nova.change(host=None))
     calls = [call[0] for call in nova.own.mock_calls]
     assert calls == ["unplug_vifs", "unshelve_instance"][is_here:]
+
+
+@pytest.mark.parametrize("kind", ["PAUSED", "MIGRATION_COMPLETED", "STOPPED"])
+def test_nova_does_not_hear_of_a_moves_pauses(nova, kind):
+    heard, event = [], LifecycleEvent(nova.uuid, getattr(virt_events, f"EVENT_LIFECYCLE_{kind}"))
+    nova.start_with_note(nova.migration("running"))
+    nova.driver.register_event_listener(heard.append)
+    nova.driver.emit_event(event)
+    assert len(heard) == (kind == "STOPPED")
+    nova.gangwayd = {"wait": {"state": "stayed"}}
+    nova.run_spawned()
+    nova.driver.emit_event(event)
+    assert len(heard) == 1 + (kind == "STOPPED")
 
 
 def test_a_migration_that_has_ended_needs_no_gangwayd(nova):
@@ -260,6 +332,69 @@ def test_a_returned_instance_gets_its_port_back_before_the_rollback(nova):
     assert port.bindings == {"here": "ACTIVE"}
 
 
+@pytest.mark.parametrize(
+    "destination, fault_at, state",
+    [(None, 2001, "paused"), ("here", 2001, "error"), (None, 1999, "error"), (None, 2003, "error")],
+)
+def test_only_an_error_of_novas_conductor_is_undone(nova, destination, fault_at, state):
+    nova.change(host="there", vm_state="error", power_state=power_state.PAUSED)
+    cache_ports(nova, "port", "deleted")
+    nova.neutron.bindings = {"there": "ACTIVE"}
+    migration = nova.migration("error", "there", destination)
+    times = {"created_at": datetime(2000, 1, 1), "updated_at": datetime(2002, 1, 1)}
+    database.migration_update(nova.context, migration.id, times)
+    fault = {"instance_uuid": nova.uuid, "code": 500, "created_at": datetime(fault_at, 1, 1)}
+    database.instance_fault_create(nova.context, fault)
+    nova.start()
+    finish(nova, migration, "stayed")
+    assert nova.instance().vm_state == state
+    reports = nova.own.compute_rpcapi.external_instance_event.mock_calls
+    assert [call.args[2][0].tag for call in reports] == ["deleted"] * (state == "paused")
+
+
+def test_a_repair_names_the_new_host_in_every_field(nova):
+    nova.change(host="there", task_state="migrating")
+    nova.start()
+    finish(nova, nova.migration("running", "there", "here"), "moved")
+    instance = nova.instance()
+    assert (instance.host, instance.node, instance.task_state) == ("here", "here", None)
+    assert "compute_id" not in instance.fields or instance.compute_id == HOSTS.index("here") + 1
+
+
+def test_a_late_source_powers_down_no_core_that_the_instance_has_elsewhere(nova):
+    nova.start_with_note(nova.migration("completed"))
+    nova.change(host="there")
+    nova.domains, nova.gangwayd = [], {"wait": {"state": "moved"}}
+    nova.run_spawned()
+    assert nova.own.unplug_vifs.called and not nova.own.post_live_migration_at_source.called
+
+
+def test_a_destination_tells_gangwayd_of_its_volumes(nova, monkeypatch):
+    nova.start()
+    details = {"driver_volume_type": "local", "data": {"device_path": "/dev/volume"}}
+    volume = objects.LibvirtLiveMigrateBDMInfo(connection_info=details, bus="virtio", dev="vdb")
+    volume.type, volume.format, volume.boot_index = "disk", "raw", None
+    data = objects.LibvirtLiveMigrateData(bdms=[volume])
+    monkeypatch.setattr(type(nova.driver).__base__, "pre_live_migration", lambda *_: data)
+    nova.migration("preparing", "there", "here")
+    nova.driver.pre_live_migration(nova.context, nova.instance(), {}, [], None, data)
+    assert "/dev/volume" in nova.sent["prepared"]["writes"]
+
+
+@pytest.mark.parametrize(
+    "setting, real_threads, limit", [(0, False, 0), (0, True, 5), (9, True, 9)]
+)
+def test_gangwayd_hears_how_many_migrations_nova_really_runs(
+    nova, monkeypatch, setting, real_threads, limit
+):
+    monkeypatch.setattr(utils, "concurrency_mode_threading", lambda: real_threads, raising=False)
+    settings = SimpleNamespace(host="here", max_concurrent_live_migrations=setting)
+    monkeypatch.setattr("gangway_nova.finisher.CONF", settings)
+    nova.start()
+    nova.poll()
+    assert nova.sent["poll"]["max_concurrent_live_migrations"] == limit
+
+
 def test_a_lost_sources_accepted_migration_is_ended(nova):
     nova.change(host="there", task_state="migrating")
     migration = nova.migration("accepted", "there", "here")
@@ -288,7 +423,7 @@ def test_a_rollback_does_not_edit_the_definition_that_a_move_has_brought(nova, h
 def archive(nova):
     with database.context_manager.writer.using(nova.context) as session:
         for table in ("migrations", "instances"):
-            session.execute(f"DELETE FROM {table}")
+            session.execute(sqlalchemy.text(f"DELETE FROM {table}"))
 
 
 def test_a_claim_ends_although_its_migration_was_archived(nova):
@@ -404,6 +539,38 @@ def test_an_old_record_does_not_stop_an_instance_that_nova_has_moved_on(nova):
     nova.migration("pre-migrating", kind="migration")
     with refused("has moved it"):
         nova.driver._hard_reboot(nova.context, nova.instance())
+
+
+# ---- A dry run
+
+
+@pytest.mark.parametrize(
+    "hosts, result, answer",
+    [
+        (["there"], [[]], True),
+        (["there", "third"], exception.NoValidHost(reason=""), False),
+        (["there"], TimeoutError(), "TimeoutError()"),
+    ],
+)
+def test_the_scheduler_is_asked_without_a_claim(nova, monkeypatch, hosts, result, answer):
+    stored = objects.RequestSpec(num_instances=5, force_hosts=["here"])
+    monkeypatch.setattr(objects.RequestSpec, "get_by_instance_uuid", lambda *_: stored)
+    nova.own.network_api.get_requested_resource_for_instance.return_value = (
+        [],
+        objects.RequestLevelParams(),
+    )
+    select = nova.manager.query_client.select_destinations = MagicMock(side_effect=[result])
+    question = {"id": 7, "instance": nova.uuid, "hosts": hosts}
+    nova.gangwayd["question"] = MagicMock(side_effect=[question, {}])
+    nova.start()
+    nova.poll(has_questions=True)
+    assert nova.sent["question"] == {"id": 7, "answer": answer}
+    _, request, instances = select.call_args.args
+    assert (instances, request.num_instances, request.force_hosts) == (None, 1, None)
+    if len(hosts) == 1:
+        assert request.requested_destination.host == "there"
+    else:
+        assert request.ignore_hosts == ["here"]
 
 
 # ---- A cordon

@@ -1,7 +1,7 @@
 """Each fault at each end in each phase, while Nova is asked to do something else to the instance.
 
 `make campaigns ONLY=nova` runs it. All cases share one cloud. Five seeds in a row give each case
-every request.
+every request. With LOCAL_DISKS=1 the hosts share no instances' folder.
 """
 
 import contextlib
@@ -22,6 +22,7 @@ ENDS = ["source", "dest"]
 PHASES = ["preparing", "copying", "paused", "decided", "completing"]
 REQUESTS = ["nothing", "abort", "delete", "evacuate", "reboot"]
 SEED = int(os.environ.get("SEED") or 0)
+LOCAL_DISKS = bool(os.environ.get("LOCAL_DISKS"))
 CASES = [
     (fault, end, phase, REQUESTS[(SEED + row + column) % len(REQUESTS)])
     for row, (fault, end) in enumerate(itertools.product(FAULTS, ENDS))
@@ -41,7 +42,7 @@ def site(tmp_path_factory):
     timers["running_deleted_instance_poll_interval"] = 10
     timers["heal_instance_info_cache_interval"] = 2
     events = {"handle_virt_lifecycle_events": True}  # as by default
-    with cloud.temporary({}, hosts, DEFAULT=timers, workarounds=events) as made:
+    with cloud.temporary({}, hosts, LOCAL_DISKS, DEFAULT=timers, workarounds=events) as made:
         yield made
 
 

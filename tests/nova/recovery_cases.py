@@ -140,7 +140,7 @@ def test_a_source_stops_waiting_for_a_lost_preparation(nova, monkeypatch, status
 
     nova.start()
     migration, nova.context.global_request_id = nova.migration(status), GANGWAYS
-    monkeypatch.setattr("nova.utils.spawn", notify_first)
+    monkeypatch.setattr("gangway_nova.threads.spawn", notify_first)
     call = in_background(nova.own.compute_rpcapi.pre_live_migration, nova.context, nova.instance())
     assert ("has restarted" in str(call.exception(PATIENCE))) == gives_up
 

@@ -10,11 +10,11 @@ from types import SimpleNamespace
 from unittest.mock import ANY, MagicMock
 
 from nova import context as contexts
-from nova import objects, rpc, utils
+from nova import objects, rpc
 
 objects.register_all()
 
-from gangway_nova import agent, driver, entries, records
+from gangway_nova import agent, driver, entries, records, threads
 from nova.compute import manager, power_state
 from nova.conf import CONF
 from nova.db.main import api as database
@@ -23,16 +23,18 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from oslo_db.sqlalchemy import enginefacade
 
 PATIENCE = 60
+HOSTS = "here", "there", "third"
 OF_LIBVIRT = """
     init_host destroy power_off rescue _hard_reboot instance_exists migrate_disk_and_power_off
     post_live_migration post_live_migration_at_source delete_instance_files unplug_vifs
+    rollback_live_migration_at_destination manage_image_cache
     check_can_live_migrate_destination detach_volume _disconnect_volume detach_interface
 """.split()
 OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGINNINGS]
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
-    external_instance_event unshelve_instance
+    _do_pre_live_migration_from_source external_instance_event unshelve_instance
 """.split()
 
 CONF([], default_config_files=[])
@@ -99,16 +101,17 @@ class SmallNova:
         self.context = contexts.get_admin_context()
         self.own, self.neutron, self.cinder = MagicMock(), Neutron(), MagicMock()
         self.gangwayd = {}  # each call's reply, or a function that gives it; it fails any other
+        self.sent = {}  # the fields of the last such call
         self.spawned, self.rests = [], 0
         self._make_database(folder, patch)
         self.neutron.port["device_id"] = self.uuid
         for name in OF_LIBVIRT:
             patch(LibvirtDriver, name, getattr(self.own, name))
         patch(LibvirtDriver, "list_instance_uuids", lambda _: self.domains)
-        patch(agent.Agent, "call", lambda _, call, **fields: self._answer(call))
+        patch(agent.Agent, "call", lambda _, call, **fields: self._answer(call, fields))
         patch(agent, "time", SimpleNamespace(monotonic=lambda: self.rests, sleep=self._rest))
         patch(driver, "_POLL_SECONDS", 0.01)
-        patch(utils, "spawn", lambda *call: self.spawned.append(call))
+        patch(threads, "spawn", lambda *call: self.spawned.append(call))
         patch(records.neutron, "get_client", lambda *_, **__: self.neutron)
         patch(records.cinder, "cinderclient", lambda *_, **__: self.cinder)
         patch(manager.driver, "load_compute_driver", lambda api, _: driver.Driver(api))
@@ -122,7 +125,7 @@ class SmallNova:
         }
         self.own.reportclient.post = self._allocate
         patch(records, "resources_from_flavor", lambda *_: {"MEMORY_MB": 1})
-        find_node = lambda _, host, node: SimpleNamespace(uuid=host)
+        find_node = lambda _, host, node: SimpleNamespace(uuid=host, id=HOSTS.index(host) + 1)
         patch(objects.ComputeNode, "get_by_host_and_nodename", find_node)
         self.queue = self.own.compute_rpcapi.router.client.return_value
         self.queue.prepare.return_value = self.queue
@@ -148,7 +151,7 @@ class SmallNova:
         fresh.configure(connection=f"sqlite:///{folder}/nova.db", sqlite_synchronous=False)
         patch(database.context_manager, "_root_factory", fresh._factory)
         models.BASE.metadata.create_all(fresh.writer.get_engine())
-        for host in ("here", "there", "third"):
+        for host in HOSTS:
             database.service_create(
                 self.context, {"host": host, "binary": "nova-compute", "topic": "compute"}
             )
@@ -167,7 +170,8 @@ class SmallNova:
         self.shares |= {name: set(each["allocations"]) for name, each in consumers.items()}
         return True
 
-    def _answer(self, call):
+    def _answer(self, call, fields):
+        self.sent[call] = fields
         if call not in self.gangwayd:
             raise agent.AgentError("gangwayd does not answer")
         reply = self.gangwayd[call]
@@ -208,6 +212,8 @@ class SmallNova:
         made = objects.Migration(self.context, instance_uuid=self.uuid, migration_type=kind)
         made.status, made.source_compute, made.dest_compute = status, source, destination
         made.create()
+        made.source_node, made.dest_node = source, destination
+        made.save()
         return made
 
     def status(self, migration):

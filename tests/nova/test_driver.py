@@ -4,7 +4,6 @@ import json
 import os
 import socket
 import subprocess
-import sys
 import threading
 from pathlib import Path
 
@@ -12,7 +11,7 @@ import pytest
 from gangway_nova import agent
 from gangway_nova.agent import Agent, AgentError, Claim
 from gangway_nova.notes import Notes
-from nova_lab import cloud
+from nova_lab import packages
 
 HANG_UP = b""
 
@@ -91,9 +90,13 @@ def test_only_whole_notes_outlast_a_restart(tmp_path):
 @pytest.mark.long
 def test_the_gate_and_the_repair_on_novas_own_records(tmp_path):
     """In a process of its own, since Nova's packages replace some of this machine's."""
-    packages = cloud.unpack()
-    paths = {"PYTHONPATH": packages / "usr/lib/python3/dist-packages"}
-    paths["PYTHONPYCACHEPREFIX"] = packages / "bytecode"
+    paths, way_in = {}, []
+    if newer := packages.newer_nova():
+        way_in = [packages.write_way_in(newer, tmp_path / "nova")]
+    else:
+        paths["PYTHONPATH"] = packages.openstack() / packages.MODULES
+        paths["PYTHONPYCACHEPREFIX"] = packages.openstack() / "bytecode"
     cases = sorted(Path(__file__).parent.glob("*_cases.py"))
-    command = sys.executable, "-m", "pytest", "-qWignore", "--noconftest", "--basetemp", tmp_path
-    subprocess.run([*command, *cases], env=os.environ | paths, check=True)
+    options = "-qWignore", "--noconftest", "--basetemp", tmp_path / "cases"
+    command = *way_in, packages.PYTHON, "-m", "pytest", *options, *cases
+    subprocess.run(command, env=os.environ | paths, check=True)

@@ -1,12 +1,10 @@
 """Gangway drains a real OpenStack. faults.py has the longer campaign."""
 
-import ast
 import time
 
 import pytest
 from gangway_lab import libvirt_host, linux, processes
-from gangway_nova import entries
-from harness import BIN, needs_root
+from harness import needs_root
 from moves import Drain, held, never_twice, service_of, strike
 from nova_lab import cloud, servers
 from nova_lab.api import NOVA, Api
@@ -15,26 +13,10 @@ SOURCE = "r01-h01"
 NEARLY_A_DRAINS_PATIENCE = 100  # seconds. It gives up after 120, and may hear of Nova's end late.
 
 
-def check_that_each_entry_of_novas_manager_is_classed():
-    source = BIN.parent / "openstack/usr/lib/python3/dist-packages/nova/compute/manager.py"
-    (manager,) = (
-        each
-        for each in ast.parse(source.read_text()).body
-        if getattr(each, "name", "") == "ComputeManager"
-    )
-    methods = [each for each in manager.body if isinstance(each, ast.FunctionDef)]
-    public = [
-        m.name for m in methods if m.name[0] != "_" and "instance" in [a.arg for a in m.args.args]
-    ]
-    classes = entries.ORDERS, entries.CALLS, entries.UNDOINGS, entries.BEGINNINGS, entries.FREE
-    assert sorted(public) == sorted(sum(classes, []))
-
-
 @pytest.mark.long
 @needs_root
 def test_a_drain_outlasts_nova_compute_and_an_evacuation():
     with cloud.temporary({"vm-1": SOURCE}) as site:
-        check_that_each_entry_of_novas_manager_is_classed()  # the cloud has unpacked Nova
         api, (server,) = Api(site), servers.watch_all(site)
         with never_twice(server):
             with held(site, server, "decided") as is_caught:

@@ -1,6 +1,6 @@
 #include "sim/answers.h"
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "sim/cluster.h"
 #include "sim/domain_audit.h"
 #include "sim/fakes/guests.h"

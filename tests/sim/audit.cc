@@ -234,7 +234,7 @@ bool senders_stayed(const Machine& receiver, const std::string& gang, Time began
 }
 
 // The pages of a gang that crossed into a rack again: of all that arrived, and of those that were
-// then in the rack's keeping, unless excused. The format is in docs/configuration.md.
+// then in the rack's keeping, unless excused. The format is in lab/README.md.
 std::pair<uint64_t, uint64_t> count_duplicates(
     const std::string& gang, const std::function<bool(const Machine&, Time kept_at)>& is_excused) {
   struct Record {

@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "ledger/server/service.h"
+#include "sim/fakes/cache_holder.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/guests.h"
 #include "sim/fakes/libvirt.h"
@@ -49,6 +50,8 @@ Task<> run_guest_host(Machine& machine) {
   if (machine.has_libvirt) {
     settings.guests.libvirt_uri = "simulated";
     settings.libvirt = open_libvirt(machine);
+    settings.cache_holder = open_cache_holder(machine);
+    settings.system_root = machine.system_root();
   }
   for (const Machine& other : world().machines) {
     if (other.rack.empty()) settings.control_hosts.push_back(other.name);
@@ -94,6 +97,7 @@ Task<> fence(control::Coordinator& coordinator, const Machine& machine, int boot
 void add_machine(std::string name, std::string rack) {
   const Machine& machine = world().machines.emplace_back(std::move(name), std::move(rack));
   std::filesystem::create_directories(machine.data_dir());
+  std::filesystem::create_directories(machine.system_root() / "proc");
 }
 
 void start_daemon(Machine& machine, uint64_t default_cap) {
@@ -118,8 +122,10 @@ void cut_power(Machine& machine) {
   if (!std::exchange(machine.powered, false)) return;
   kill_daemon(machine);
   end_guests_on(machine);
+  drop_held_caches(machine);
   drop_unsynced_writes(machine);
   std::filesystem::remove_all(machine.run_dir());
+  std::filesystem::remove_all(machine.system_root() / "run");
   if (machine.rack.empty()) return;
   world().after(world().between(0s, 1s), nullptr, [&machine, boot = machine.boots] {
     give_order([&machine, boot](control::Coordinator& coordinator) {
@@ -149,15 +155,16 @@ void ask_all_who_think_they_lead(const Order& order) {
   }
 }
 
-void ask_the_coordinator(const Order& order) {
+const Process* ask_the_coordinator(const Order& order) {
   const Machine* machine = coordinator_machine();
-  if (machine == nullptr || serving_store() != &the_store()) return;
+  if (machine == nullptr || serving_store() != &the_store()) return nullptr;
   const auto known = coordinators.find(machine->daemon);
-  if (known == coordinators.end() || machine->daemon->stopped) return;
+  if (known == coordinators.end() || machine->daemon->stopped) return nullptr;
   world().at(now(), machine->daemon, [order, &coordinator = *known->second] {
     spawn("a question",
           [order, &coordinator]() -> Task<> { co_await try_await(order(coordinator)); });
   });
+  return machine->daemon;
 }
 
 Machine* coordinator_machine() {

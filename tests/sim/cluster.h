@@ -22,8 +22,9 @@ Machine* coordinator_machine();  // as the store has it; null if there is none
 // one has carried it out, and then sets the flag.
 using Order = std::function<Task<>(control::Coordinator&)>;
 std::shared_ptr<const bool> give_order(Order order);
-// Once, of the coordinator that the real store names, if that leads.
-void ask_the_coordinator(const Order& order);
+// Once, of the coordinator that the real store names. Returns its daemon, or null if none was
+// asked.
+const Process* ask_the_coordinator(const Order& order);
 // Once, and whether or not they are right.
 void ask_all_who_think_they_lead(const Order& order);
 

@@ -5,6 +5,7 @@
 #include "sim/audit.h"
 #include "sim/cluster.h"
 #include "sim/domain_audit.h"
+#include "sim/domain_faults.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
@@ -17,87 +18,11 @@ namespace {
 
 using Wish = Domain::Wish;
 
-constexpr uint64_t kCap = 20'000'000;
 constexpr size_t kControlHosts = 3;
 constexpr Duration kMaxRecovery = 180s;
 
-bool busy = false;  // faults strike, and the administrator works
-int faults_in_force = 0;
-bool was_disturbed = false;
-auto& finished_drains = *new std::vector<api::Drain>;
-Time last_start;  // of a domain, by the administrator or by autostart
-
 Machine& any_host() {
   return world().machines[kControlHosts + world().below(world().machines.size() - kControlHosts)];
-}
-
-void inflict(Machine& machine, uint64_t kind) {
-  if (!machine.powered) return;
-  constexpr std::array kNames{"kill", "kill", "power loss", "partition", "no libvirtd"};
-  spdlog::info("FAULT: {} on {}", kNames[kind], machine.name);
-  if (kind <= 1) end_daemon(machine);
-  if (kind == 2) lose_power(machine);
-  if (kind == 3) machine.side = 1;
-  if (kind == 4) ++libvirtd(machine).outages;
-  ++faults_in_force;
-  was_disturbed = true;
-  const Duration length = world().between(10ms, world().one_in(2) ? 1s : 15s);
-  machine.out_until = std::max(machine.out_until, now() + length);
-  world().after(length, nullptr, [kind, &machine] {
-    --faults_in_force;
-    if (kind == 3) machine.side = 0;
-    if (kind == 4) --libvirtd(machine).outages;
-    if (kind == 2) {
-      restore_power(machine);
-      autostart_domains(machine);
-      last_start = now();
-    }
-    start_daemon(machine, kCap);
-  });
-}
-
-void strike(Machine& machine) { inflict(machine, world().below(machine.rack.empty() ? 1 : 5)); }
-
-void blackout() {
-  note("fault: blackout");
-  for (Machine& machine : world().machines) inflict(machine, 2);
-}
-
-// Its leader still hears from it, so it is not listed as silent.
-void hide_the_ledger(Machine& machine) {
-  if (!machine.lost_racks.empty()) return;
-  spdlog::info("FAULT: {} loses the control hosts", machine.name);
-  machine.lost_racks = {""};
-  ++faults_in_force;
-  was_disturbed = true;
-  world().after(world().between(10s, 25s), nullptr, [&machine] {
-    --faults_in_force;
-    machine.lost_racks.clear();
-  });
-}
-
-void strike_now_and_then() {
-  if (!busy) return;
-  strike(world().machines[world().below(world().machines.size())]);
-  world().after(world().between(0s, 6s), nullptr, strike_now_and_then);
-}
-
-void migrate(Domain& domain, Qemu& from, Machine& to) {
-  if (!to.powered || libvirtd(to).outages > 0 || active_on(to, from.uuid) != nullptr) return;
-  if (is_fenced(to, from.uuid)) return;
-  for (const auto& [uuid, other] : domains()) {
-    const bool is_there = libvirtd(to).definitions.contains(uuid) || active_on(to, uuid) != nullptr;
-    if (is_there && uuid != from.uuid && other.name == domain.name) return;
-  }
-  Qemu& arrived = qemus().emplace_back(from);
-  arrived.machine = &to;
-  from.alive = from.running = false;
-  domain.qemu = &arrived;
-  libvirtd(to).define(from.uuid, domain.definition);
-  libvirtd(*from.machine).definitions.erase(from.uuid);
-  libvirtd(*from.machine).unsynced.erase(from.uuid);
-  last_start = now();
-  note("others migrated a domain");
 }
 
 // A rack is cut off, a domain is migrated within it, and its old host is switched off.
@@ -106,12 +31,12 @@ void evacuate(Domain& domain, Qemu& from) {
   Machine& to = any_host();
   if (to.rack != old.rack || !from.running || from.migrating || domain.managed) return;
   for (Machine& machine : world().machines) {
-    if (machine.rack == old.rack) inflict(machine, 3);
+    if (machine.rack == old.rack) inflict(machine, Fault::kPartition);
   }
-  migrate(domain, from, to);
+  migrate_with_virsh(domain, from, to);
   if (from.alive) return;
   note("others migrated a domain in a rack that was cut off");
-  world().after(world().between(0s, 1s), nullptr, [&old] { inflict(old, 2); });
+  world().after(world().between(0s, 1s), nullptr, [&old] { inflict(old, Fault::kPowerLoss); });
 }
 
 // All else is done only to the copy that is the guest, and only where libvirt would allow it.
@@ -143,12 +68,12 @@ void use_virsh(const std::string& uuid, Domain& domain) {
                                                             : domain.definition.autostart});
     if (is_moving) note("others edited a moving domain");
   } else if (!qemu.migrating) {
-    migrate(domain, qemu, any_host());
+    migrate_with_virsh(domain, qemu, any_host());
   }
 }
 
 void use_virsh_now_and_then(Duration pace) {
-  if (!busy) return;
+  if (!domain_faults().are_striking) return;
   auto& [uuid, domain] = *std::next(domains().begin(), world().below(domains().size()));
   use_virsh(uuid, domain);
   world().after(world().between(0s, pace), nullptr, [=] { use_virsh_now_and_then(pace); });
@@ -157,36 +82,13 @@ void use_virsh_now_and_then(Duration pace) {
 void audit_safe(const std::string& rack, Time asked) {
   note("a rack was called safe");
   for (const Qemu& qemu : qemus()) {
-    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked,
+    require(!qemu.alive || qemu.machine->rack != rack || world().last_start >= asked,
             "promise 4: {} is called safe, but {} has {}", rack, qemu.machine->name, qemu.uuid);
   }
 }
 
-std::shared_ptr<const bool> drain(const std::string& rack) {
-  return give_order([rack](control::Coordinator& coordinator) -> Task<> {
-    api::DrainRequest request;
-    request.add_places(rack);
-    api::Drain drain = co_await control::DrainApi(coordinator).start_drain(request, "sim");
-    api::WatchDrain watch;
-    watch.set_id(drain.id());
-    watch.set_wait_ms(1000);
-    while (drain.state() != proto::DrainRecord::FINISHED) {
-      const Time asked = now();
-      drain = co_await control::DrainApi(coordinator).watch_drain(watch);
-      if (drain.safe_to_switch_off()) audit_safe(rack, asked);
-    }
-    finished_drains.push_back(drain);
-  });
-}
-
 void build_cluster() {
-  for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
-  for (const std::string rack : {"r1", "r2", "r3"}) {
-    for (const char host : {'a', 'b', 'c'}) {
-      add_machine(rack + host, rack);
-      world().machines.back().has_libvirt = true;
-    }
-  }
+  add_libvirt_hosts(/*in_each_rack=*/3);
   for (uint64_t number = 0, count = 2 + world().below(7); number < count; ++number) {
     const std::string uuid = fmt::format("00000000-0000-0000-0000-{:012}", number);
     Domain& domain = domains()[uuid];
@@ -197,37 +99,73 @@ void build_cluster() {
     libvirtd(machine).define(uuid, domain.definition);
     run_domain(boot_domain(machine, uuid));
   }
-  for (Machine& machine : world().machines) start_daemon(machine, kCap);
+  start_domain_cluster();
 }
 
 }  // namespace
 
-void end_daemon(Machine& machine) {
-  kill_daemon(machine);
-  for (Qemu& qemu : qemus()) {
-    if (qemu.machine != &machine) continue;
-    if (qemu.arriving && world().one_in(2)) qemu.alive = false;
-    qemu.migrating &= qemu.hold.has_value();
+void add_libvirt_hosts(int in_each_rack) {
+  for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
+  for (const std::string rack : {"r1", "r2", "r3"}) {
+    for (int host = 0; host < in_each_rack; ++host) {
+      add_machine(rack + static_cast<char>('a' + host), rack);
+      world().machines.back().has_libvirt = true;
+    }
   }
 }
 
-void lose_power(Machine& machine) {
-  cut_power(machine);
-  for (auto& [uuid, domain] : domains()) {
-    const auto record = record_of_domain(uuid);
-    const bool is_winner = record && record->has_uncommitted() && record->owner() == machine.name;
-    // A handover may be on its way to the store.
-    const bool may_win =
-        record && record->move().destination() == machine.name && domain.qemu->hold;
-    domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
-    if (!record || !record->has_uncommitted()) continue;
-    const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
-    domain.may_lose_edit |=
-        is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
+void start_domain_cluster() {
+  enforce_cap(kDomainCap);
+  for (Machine& machine : world().machines) start_daemon(machine, kDomainCap);
+  write_back_now_and_then();
+  send_libvirt_events();
+  audit_the_domains();
+}
+
+std::shared_ptr<const api::Drain> drain_domains(const std::string& rack, const std::string& to) {
+  return drain_domain_racks({rack}, to);
+}
+
+std::shared_ptr<const api::Drain> drain_domain_racks(const std::vector<std::string>& racks,
+                                                     const std::string& to,
+                                                     std::optional<Duration> max_pause) {
+  const auto finished = std::make_shared<api::Drain>();
+  give_order([=](control::Coordinator& coordinator) -> Task<> {
+    api::DrainRequest request;
+    request.mutable_places()->Add(racks.begin(), racks.end());
+    if (!to.empty()) request.add_to(to);
+    if (max_pause) request.set_max_pause_us(to_microseconds(*max_pause));
+    api::Drain drain = co_await control::DrainApi(coordinator).start_drain(request, "sim");
+    api::WatchDrain watch;
+    watch.set_id(drain.id());
+    watch.set_wait_ms(1000);
+    while (drain.state() != proto::DrainRecord::FINISHED) {
+      const Time asked = now();
+      drain = co_await control::DrainApi(coordinator).watch_drain(watch);
+      if (!drain.safe_to_switch_off()) continue;
+      for (const std::string& rack : racks) audit_safe(rack, asked);
+    }
+    *finished = drain;
+  });
+  return finished;
+}
+
+void migrate_with_virsh(Domain& domain, Qemu& from, Machine& to) {
+  if (!to.powered || libvirtd(to).outages > 0 || active_on(to, from.uuid) != nullptr) return;
+  if (is_fenced(to, from.uuid)) return;
+  for (const auto& [uuid, other] : domains()) {
+    const bool is_there = libvirtd(to).definitions.contains(uuid) || active_on(to, uuid) != nullptr;
+    if (is_there && uuid != from.uuid && other.name == domain.name) return;
   }
-  for (Qemu& qemu : qemus()) {
-    if (qemu.machine == &machine) qemu.alive = qemu.running = false;
-  }
+  Qemu& arrived = qemus().emplace_back(from);
+  arrived.machine = &to;
+  from.alive = from.running = false;
+  domain.qemu = &arrived;
+  libvirtd(to).define(from.uuid, domain.definition);
+  libvirtd(*from.machine).definitions.erase(from.uuid);
+  libvirtd(*from.machine).unsynced.erase(from.uuid);
+  world().last_start = now();
+  note("others migrated a domain");
 }
 
 // The administrator tries each host that has the definition, whether or not the domain is up.
@@ -242,8 +180,16 @@ void try_to_start(const std::string& uuid, Domain& domain) {
     spdlog::info("VIRSH: start {} on {}", uuid, machine.name);
     domain.wish = Wish::kRunning;
     run_domain(boot_domain(machine, uuid));
-    last_start = now();
+    world().last_start = now();
   }
+}
+
+std::string host_advised_for(const api::Vm& vm) {
+  const std::string command = fmt::format("gangway vm settle {} --on ", vm.name());
+  const size_t at = vm.last_error().find(command);
+  if (at == std::string::npos) return "";
+  const std::string rest = vm.last_error().substr(at + command.size());
+  return rest.starts_with("HOST") ? domains().at(vm.uuid()).qemu->machine->name : rest.substr(0, 3);
 }
 
 void await_calm(void (*meanwhile)()) {
@@ -257,45 +203,28 @@ void await_calm(void (*meanwhile)()) {
 
 void run_domain_workload(uint64_t seed) {
   world().random.seed(seed);
-  enforce_cap(kCap);
   build_cluster();
-  write_back_now_and_then();
-  send_libvirt_events();
-  audit_the_domains();
   world().run_for(world().between(0s, 10s));
 
   const Time began = now();
-  busy = true;
-  world().hiccup_odds = std::array{0, 300, 3000}[world().below(3)];
-  was_disturbed = world().hiccup_odds != 0;
-  world().on_handover = [](const std::string& uuid) {
-    const auto record = record_of_domain(uuid);
-    if (!busy || !record || !world().one_in(4)) return;
-    const std::string& other =
-        record->has_move() ? record->move().destination() : record->uncommitted().move().source();
-    Machine& end = machine_named(world().one_in(2) ? record->owner() : other);
-    const bool is_blackout = world().one_in(16);
-    world().after(world().between(0us, 20ms), nullptr,
-                  [&end, is_blackout] { is_blackout ? blackout() : strike(end); });
-    if (world().one_in(8)) hide_the_ledger(end);
-  };
-  if (!world().one_in(8)) world().after(world().between(0s, 3s), nullptr, strike_now_and_then);
-  if (world().damages_records) damage_records_now_and_then([] { return busy; });
+  begin_domain_faults();
+  if (world().damages_records)
+    damage_records_now_and_then([] { return domain_faults().are_striking; });
   if (!world().one_in(3)) use_virsh_now_and_then(world().one_in(2) ? 300ms : 5s);
+  std::vector<std::shared_ptr<const api::Drain>> drains;
   for (const char* rack : {"r1", "r2"}) {
-    stage_if_asked(rack, kCap);
-    const auto done = drain(rack);
-    world().run_until([&] { return *done; }, 15s);
-    if (*done && world().one_in(2)) continue;
-    busy = false;
-    world().hiccup_odds = 0;
-    require(world().run_until([&] { return *done; }, 2 * kMaxRecovery), "no progress: the drain");
+    stage_if_asked(rack, kDomainCap);
+    const auto drain = drains.emplace_back(drain_domains(rack));
+    const auto is_done = [&] { return drain->state() == proto::DrainRecord::FINISHED; };
+    if (world().run_until(is_done, 15s) && world().one_in(2)) continue;
+    stop_domain_faults();
+    require(world().run_until(is_done, 2 * kMaxRecovery), "no progress: the drain");
   }
-  busy = false;
+  stop_domain_faults();
   world().run_for(1100ms);
-  world().run_until([] { return faults_in_force == 0; }, 1h);
+  world().run_until([] { return domain_faults().in_force == 0; }, 1h);
   await_calm();
-  for (const api::Drain& each : finished_drains) audit_resends(each, began, !was_disturbed);
+  for (const auto& drain : drains) audit_resends(*drain, began, !domain_faults().have_struck);
 }
 
 }  // namespace gangway::sim

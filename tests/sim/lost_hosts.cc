@@ -3,18 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "control/requests/domain_api.h"
+#include "control/restore/accept_store.h"
 #include "sim/cluster.h"
 #include "sim/domain_audit.h"
+#include "sim/domain_faults.h"
 #include "sim/domains.h"
-#include "sim/fakes/disk.h"
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
-#include "sim/fakes/wire.h"
 
 namespace gangway::sim {
 namespace {
 
-constexpr uint64_t kCap = 20'000'000;
 constexpr char kUuid[] = "00000000-0000-0000-0000-000000000001";
 constexpr char kFormerHost[] = "r3a";  // it may have an old definition, and is never named
 constexpr std::array kKeepers{"r1a", "r2a", "r2b", "r3b"};
@@ -24,13 +23,7 @@ constexpr int kEvents = 8;
 Domain& the_domain() { return domains()[kUuid]; }
 
 void build_cluster() {
-  for (const char* name : kControlHosts) add_machine(name, "");
-  for (const std::string rack : {"r1", "r2", "r3"}) {
-    for (const char host : {'a', 'b'}) {
-      add_machine(rack + host, rack);
-      world().machines.back().has_libvirt = true;
-    }
-  }
+  add_libvirt_hosts(/*in_each_rack=*/2);
   Domain& domain = the_domain();
   domain.name = "db";
   domain.has_disk = world().one_in(2);
@@ -39,22 +32,15 @@ void build_cluster() {
   run_domain(boot_domain(machine_named("r1a"), kUuid));
   if (world().one_in(3))
     libvirtd(machine_named(kFormerHost)).define(kUuid, {.version = kLeftBehind});
-  for (Machine& machine : world().machines) start_daemon(machine, kCap);
+  start_domain_cluster();
 }
 
 void restart(Machine* machine) {
   if (machine == nullptr || !machine->powered) return;
   spdlog::info("FAULT: kill on {}", machine->name);
   end_daemon(*machine);
-  world().after(world().between(10ms, 12s), nullptr, [machine] { start_daemon(*machine, kCap); });
-}
-
-void boot(Machine& machine) {
-  if (machine.powered) return;
-  spdlog::info("{} returns", machine.name);
-  restore_power(machine);
-  autostart_domains(machine);
-  start_daemon(machine, kCap);
+  world().after(world().between(10ms, 12s), nullptr,
+                [machine] { start_daemon(*machine, kDomainCap); });
 }
 
 // The administrator never starts the domain behind Gangway's back, and so knows that silent hosts
@@ -101,7 +87,7 @@ void any_event(Machine& lost) {
       world().after(world().between(1s, 12s), nullptr, [&host] { --libvirtd(host).outages; });
       return;
     case 3:
-      return boot(lost);
+      return switch_on(lost);
     case 4:
       if (!lost.powered) forget(lost);
       return;
@@ -117,15 +103,11 @@ void any_event(Machine& lost) {
 
 void follow_advice() {
   ask_the_coordinator([](control::Coordinator& coordinator) -> Task<> {
-    constexpr std::string_view kCommand = "gangway vm settle db --on ";
     const api::VmList list = control::GuestApi(coordinator).list_vms();
     for (const api::Vm& vm : list.vms()) {
-      const size_t at = vm.last_error().find(kCommand);
-      if (at == std::string::npos) continue;
+      const std::string host = host_advised_for(vm);
+      if (host.empty()) continue;
       note("advice was followed");
-      const std::string rest = vm.last_error().substr(at + kCommand.size());
-      const std::string host =
-          rest.starts_with("HOST") ? the_domain().qemu->machine->name : rest.substr(0, 3);
       world().after(0s, nullptr, [host] { settle_on(host); });
     }
     co_return;
@@ -161,7 +143,7 @@ void accept_and_follow_advice() {
     if (status.disputes().empty()) co_return;
     api::AcceptStore request;
     request.set_store_id(status.store_id());
-    co_await api.accept_store(request, "sim");
+    co_await control::accept_store(coordinator, request, "sim");
     note("a backup was accepted");
   });
   follow_advice();
@@ -175,7 +157,7 @@ void restore_a_backup(const Store& backup) {
   for (const char* name : kControlHosts) kill_daemon(machine_named(name));
   world().run_for(30s);  // no request to the lost store is on its way by then
   serving_store() = &(the_store() = backup);
-  for (const char* name : kControlHosts) start_daemon(machine_named(name), kCap);
+  for (const char* name : kControlHosts) start_daemon(machine_named(name), kDomainCap);
   await_calm(accept_and_follow_advice);
 }
 
@@ -183,11 +165,7 @@ void restore_a_backup(const Store& backup) {
 
 void run_lost_host_workload(uint64_t seed) {
   world().random.seed(seed);
-  enforce_cap(kCap);
   build_cluster();
-  write_back_now_and_then();
-  send_libvirt_events();
-  audit_the_domains();
 
   world().run_for(15s);
   const Store before_the_move = the_store();
@@ -204,7 +182,7 @@ void run_lost_host_workload(uint64_t seed) {
     world().run_for(world().between(0s, world().one_in(4) ? 100ms : 6s));
     if (world().one_in(2)) try_to_start(kUuid, the_domain());
   }
-  boot(lost);
+  switch_on(lost);
   world().run_for(20s);  // every fault has ended by then
   await_calm(follow_advice);
 }

@@ -12,113 +12,12 @@
 #include <thread>
 
 #include "sim/answers.h"
-#include "sim/domains.h"
+#include "sim/catalog.h"
 #include "sim/fakes/heap.h"
-#include "sim/lost_hosts.h"
-#include "sim/workload.h"
 #include "sim/world.h"
 
 namespace gangway::sim {
 namespace {
-
-// A thousand seeds that miss one of these have not tested what they are thought to.
-constexpr std::array kRarePaths = {
-    "a base was in another guest",
-    "a base was in the same guest",
-    "a base was missing or wrong",
-    "a replica of an image was made again",
-    "a coordinator was asked after it had been replaced",
-    "a drain filled a vault",
-    "a guest resumed at its source",
-    "a guest was rebooted",
-    "a guest was restored",
-    "a guest was restored from its paused instance",
-    "a guest was slowed",
-    "a host disputed the store",
-    "a loss of power dropped unsynced writes",
-    "a move lost both its copies before its commit",
-    "a move was aborted: CANCELLED",
-    "a move was aborted: NO_ROOM",
-    "a move was aborted: PAUSE",
-    "a move was redirected after pages had crossed",
-    "a move was redirected in its rounds",
-    "a page crossed as a delta",
-    "a page was resent, and counted",
-    "a pause read all memory",
-    "a pause read only what was written",
-    "a pause was cancelled",
-    "a direct read landed after the scan that reported it",
-    "a device came during a move",
-    "a page was discarded during a move",
-    "an image had a patch",
-    "an image was saved by repair",
-    "a paused guest was adopted",
-    "a rack's leader was challenged",
-    "a rack's leader was replaced",
-    "a cache was loaded again after a compaction",
-    "a slow host was noticed",
-    "a source failed before its check",
-    "a transaction took effect after its caller had gone",
-    "fault: a coordinator without racks",
-    "fault: a host without a mark met a wrong store",
-    "fault: an empty store",
-    "fault: disk that fails its syncs",
-    "fault: disk that hangs",
-    "fault: disk that is dead",
-    "fault: disk that is read-only",
-    "fault: an older store",
-    "pages were lost in flight",
-    "the coordinator was replaced",
-    "the sweep found a missed write",
-};
-
-// The same for a hundred seeds of --stalls.
-constexpr std::array kStallPaths = {"a drain stalled, and gave up",
-                                    "a slow drain outlasted the limit"};
-
-// The same for three hundred seeds of --domains.
-constexpr std::array kDomainPaths = {"a destination gave a domain back",
-                                     "a domain returned from a host that was off",
-                                     "a held domain was adopted",
-                                     "a rack was called safe",
-                                     "a suspended domain moved",
-                                     "others migrated a domain",
-                                     "others stopped a moving domain",
-                                     "a move file refused a start",
-                                     "a move's winner made up for an autostart",
-                                     "others edited a moving domain",
-                                     "fault: blackout",
-                                     "a guest was listed as paused",
-                                     "a guest was listed as suspended",
-                                     "others migrated a domain in a rack that was cut off"};
-
-// The same for two hundred seeds of --lost-hosts.
-constexpr std::array kLostHostPaths = {
-    "a domain returned from a host that was off", "a domain was settled", "a settle was refused",
-    "a lost host was forgotten", "a move's winner made up for an autostart"};
-
-// The same for thirty seeds of --full-uplinks.
-constexpr std::array kFullUplinkPaths = {"an uplink was over 80% full"};
-
-// The same for twenty seeds of --dead-disk.
-constexpr std::array kDeadDiskPaths = {"an image was given up"};
-
-// The same for fifty seeds of --standstills.
-constexpr std::array kStandstillPaths = {"a guest was listed as paused"};
-
-// The same for twenty seeds of --throttles.
-constexpr std::array kThrottlePaths = {"a throttled guest stayed"};
-
-// The same for two hundred seeds of --steering.
-constexpr std::array kSteeringPaths = {"a drain with no fault was cancelled",
-                                       "a drain with no fault was paused",
-                                       "a stream stood still on a crowded link"};
-
-struct Workload {
-  void (*run)(uint64_t seed);
-  std::span<const char* const> rare_paths;
-  uint64_t seeds_for_rare_paths;
-};
 
 class WhoAndWhen : public spdlog::custom_flag_formatter {
   void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& to) override {
@@ -215,63 +114,30 @@ int main(int argc, char** argv) {
   app.add_option("--seed", first, "The first seed");
   app.add_option("--seeds", count, "How many; a single one prints its log");
   app.add_option("--jobs", jobs, "How many at a time")->check(CLI::PositiveNumber);
-  // Each flag below draws another kind of run, and is off because it replaces the ordinary one. Use
-  // it for a campaign after a change to what it tests. What each has found is in journal/:
-  //   --stalls       five seeds showed a drain that outlasted its limit (stalls.md, and
-  //                  bugs/drain-outlasts-its-limit-on-a-hung-mirror.md)
-  //   --domains      14 of its first 200 seeds failed (libvirt-domains.md)
-  //   --dead-disk    all 20 seeds fail without bugs/move-behind-a-dead-disk-never-commits.md's fix
-  //   --full-uplinks nothing yet (bugs/simulator-fills-an-uplink-only-by-chance.md)
-  //   --standstills  not measured (bugs/guest-that-stands-still-is-listed-as-running.md)
-  //   --unreadable   four bugs (missing-answers.md)
-  //   --staging      see staging.md
-  //   --steering     not measured (resends.md)
-  bool stalls = false;
-  app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
-  bool domains = false;
-  app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
-  bool lost_hosts = false;
-  app.add_flag("--lost-hosts", lost_hosts, "A host is lost in a move, and its domain is settled");
-  bool dead_disk = false;
-  app.add_flag("--dead-disk", dead_disk, "A destination's disk fails for good, and its mirror too");
-  bool full_uplinks = false;
-  app.add_flag("--full-uplinks", full_uplinks, "Ordinary faults, while pages fill most of the cap");
-  bool standstills = false;
-  app.add_flag("--standstills", standstills, "Long faults in a pause, which leave the hosts live");
-  app.add_flag("--unreadable", gangway::sim::world().damages_records,
-               "With --domains or --standstills: records are unreadable for a while");
-  app.add_flag("--staging", gangway::sim::world().stages,
-               "Alone, or with --domains or --steering: each rack is staged before its drain");
-  bool steering = false;
-  app.add_flag("--steering", steering, "No faults, but pauses, cancellations and slow links");
-  bool throttles = false;
-  app.add_flag("--throttles", throttles, "The move of a throttled guest ends, and the guest stays");
+  namespace sim = gangway::sim;
+  sim::Workload workload = sim::all_workloads().front();
+  CLI::App* choice = app.add_option_group("Workloads", workload.description)->require_option(0, 1);
+  for (const sim::Workload& each : sim::all_workloads().subspan(1))
+    choice->add_flag_callback(each.flag, [&] { workload = each; }, each.description);
+  std::map<std::string, const sim::Case*> cases;
+  for (const sim::Case& each : sim::all_cases()) cases[each.name] = &each;
+  const auto choose_case = [&](const std::string& name) {
+    const sim::Case& chosen = *cases.at(name);
+    workload = {"", "", chosen.run, {&chosen.path, 1}, sim::kSeedsOfACase};
+  };
+  choice->add_option_function<std::string>("--case", choose_case, "One scripted order of faults")
+      ->check(CLI::IsMember(cases));
+  // These two add to a workload. They are off because each changes every seed's story. See
+  // journal/missing-answers.md, where the first found four bugs, and journal/staging.md.
+  app.add_flag("--unreadable", sim::world().damages_records,
+               "Alone, or with --administrators or --standstills: records are unreadable at times");
+  app.add_flag("--staging", sim::world().stages,
+               "Alone, or with --emulated or --steering: each rack is staged before its drain");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
-  namespace sim = gangway::sim;
-  if (steering)
-    return sim::run_seeds({sim::run_steering_workload, sim::kSteeringPaths, 200}, first, count,
-                          jobs);
-  if (throttles)
-    return sim::run_seeds({sim::run_throttle_workload, sim::kThrottlePaths, 20}, first, count,
-                          jobs);
-  const auto fill = [](uint64_t seed) { sim::run_workload(seed, true); };
-  if (full_uplinks) return sim::run_seeds({fill, sim::kFullUplinkPaths, 30}, first, count, jobs);
-  const auto ordinary = [](uint64_t seed) { sim::run_workload(seed, false); };
-  if (dead_disk)
-    return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,
-                          jobs);
-  if (standstills)
-    return sim::run_seeds({sim::run_standstill_workload, sim::kStandstillPaths, 50}, first, count,
-                          jobs);
-  const auto workload = stalls ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
-                        : lost_hosts
-                            ? sim::Workload{sim::run_lost_host_workload, sim::kLostHostPaths, 200}
-                        : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}
-                                  : sim::Workload{ordinary, sim::kRarePaths, 1000};
   return sim::run_seeds(workload, first, count, jobs);
 }

@@ -178,6 +178,12 @@ std::function<void()> strike_lastingly(Machine& target, uint64_t kind, uint64_t 
 
 }  // namespace
 
+api::Drain drain_under_the_rule(uint64_t cap) {
+  Progress progress;
+  return see_through(request_for("r1", "r2", cap),
+                     [&](const api::Drain& drain) { progress.check(drain); });
+}
+
 void drain_under_lasting_faults(uint64_t cap) {
   const std::string rack = world().one_in(2) ? "r1" : "r2";
   const uint64_t kind = world().below(6);
@@ -198,9 +204,7 @@ void drain_under_lasting_faults(uint64_t cap) {
     };
   }
 
-  Progress progress;
-  see_through(request_for("r1", "r2", cap),
-              [&](const api::Drain& drain) { progress.check(drain); });
+  drain_under_the_rule(cap);
   world().cancel(alarm);
   world().on_resume_before_commit = [](const std::string&) {};
   for (const auto& undo : undoing) undo();

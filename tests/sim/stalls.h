@@ -2,11 +2,15 @@
 // 10 s and gives up after 2 minutes, and one that is only slow never gives up.
 #pragma once
 
+#include "proto/api.pb.h"
 #include "sim/world.h"
 
 namespace gangway::sim {
 
-// Drains r1 while some faults last until that drain has ended. Then it undoes them.
+// Drains r1 into r2, and holds that drain to the rule until it has ended.
+api::Drain drain_under_the_rule(uint64_t cap);
+
+// The same, while some faults last until that drain has ended. Then it undoes them.
 void drain_under_lasting_faults(uint64_t cap);
 
 // In a cluster without guests: moves one guest, and then one replica of its image, each of which

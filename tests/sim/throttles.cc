@@ -19,6 +19,22 @@ void carry_out(Order order) {
 
 proto::GuestRecord record() { return the_store().all<proto::GuestRecord>("guests").at("busy"); }
 
+// The move stays open, but can gain nothing by a throttle.
+void cut_off_the_destination(const Tenant& tenant) {
+  constexpr Duration kNoticedWithin = 2700ms;  // the failure timeout, and two periodic checks
+  Machine& destination = machine_named(record().move().destination());
+  spdlog::info("FAULT: {} is cut off", destination.name);
+  destination.side = 1;
+  destination.out_until = now() + 10s;
+  world().run_for(kNoticedWithin);
+  if (record().has_move()) {
+    const auto is_hindered = [&] { return tenant.is_throttled() || tenant.is_paused(); };
+    require(!world().run_until(is_hindered, 7s), "a guest is slowed or paused in a silence");
+    note("a silence ended a throttle");
+  }
+  destination.side = 0;
+}
+
 }  // namespace
 
 void cancel_a_throttled_move(uint64_t cap) {
@@ -49,7 +65,9 @@ void cancel_a_throttled_move(uint64_t cap) {
   world().run_until([&] { return tenant.is_throttled() || has_left(); }, kPatience);
 
   const bool was_throttled = tenant.is_throttled();
-  if (record().has_move() && world().one_in(2)) {
+  if (was_throttled && record().has_move() && world().one_in(3)) {
+    cut_off_the_destination(tenant);
+  } else if (record().has_move() && world().one_in(2)) {
     Machine& end =
         machine_named(world().one_in(2) ? record().owner() : record().move().destination());
     spdlog::info("FAULT: the daemon of {} is killed", end.name);

@@ -34,14 +34,6 @@ void await(const std::shared_ptr<const bool>& done, std::string_view what) {
   require(world().run_until([&] { return *done; }, kMaxRecovery), "no progress: {}", what);
 }
 
-void await_calm() {
-  const Time deadline = now() + kMaxRecovery;
-  for (std::string last_error; !(last_error = unfinished_business()).empty();
-       world().run_for(500ms)) {
-    require(now() < deadline, "no progress: {}", last_error);
-  }
-}
-
 void create_guests(bool large) {
   const bool grouped = world().one_in(3);
   api::CreateVms request;
@@ -70,7 +62,7 @@ void create_guests(bool large) {
           co_await control::GuestApi(coordinator).create_vms(request, "sim");
         }),
         "creating the guests");
-  await_calm();
+  await_emulated_calm();
 }
 
 // Whatever an administrator does again is safe, so this may be begun many times.
@@ -152,7 +144,7 @@ void stage_in_vain(const std::string& rack, uint64_t cap, Faults& faults) {
   stage_if_asked(rack, cap);  // sends again what the faults have destroyed
   for (const api::Drain& staging : cancel_stagings())
     audit_resends(staging, began, /*undisturbed=*/false);
-  await_calm();
+  await_emulated_calm();
 }
 
 void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults* faults) {
@@ -188,7 +180,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
   audit_resends(*drain, began, faults == nullptr);
-  await_calm();
+  await_emulated_calm();
   for (Machine& machine : world().machines) machine.vault_capacity.reset();
 }
 
@@ -228,6 +220,14 @@ bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
 
 }  // namespace
 
+void await_emulated_calm() {
+  const Time deadline = now() + kMaxRecovery;
+  for (std::string last_error; !(last_error = unfinished_business()).empty();
+       world().run_for(500ms)) {
+    require(now() < deadline, "no progress: {}", last_error);
+  }
+}
+
 void run_workload(uint64_t seed, bool full_uplinks) {
   world().random.seed(seed);
   const bool crowded = world().one_in(3) || full_uplinks;  // so the cap holds the drain back
@@ -254,11 +254,11 @@ void run_workload(uint64_t seed, bool full_uplinks) {
           "promise 5: pages were lost in flight, with no fault");
   if (faults.wrong_store.has_backup()) {
     faults.serve_wrong_store();
-    await_calm();
+    await_emulated_calm();
   }
   if (world().one_in(4)) {
     faults.blackout();
-    await_calm();
+    await_emulated_calm();
   }
 }
 
@@ -286,7 +286,7 @@ void run_steering_workload(uint64_t seed) {
           "promise 5: pages were pulled again, with no fault");
   require(!world().seen.contains("pages were lost in flight"),
           "promise 5: pages were lost in flight, with no fault");
-  await_calm();
+  await_emulated_calm();
 }
 
 void run_throttle_workload(uint64_t seed) {
@@ -296,7 +296,7 @@ void run_throttle_workload(uint64_t seed) {
   enforce_cap(cap);
   build_cluster(cap);
   cancel_a_throttled_move(cap);
-  await_calm();
+  await_emulated_calm();
 }
 
 void run_stall_workload(uint64_t seed) {
@@ -310,7 +310,7 @@ void run_stall_workload(uint64_t seed) {
   if (is_slow) return drain_slowly();
   create_guests(/*large=*/world().one_in(2));
   drain_under_lasting_faults(cap);
-  await_calm();
+  await_emulated_calm();
   drain("r1", "", cap, nullptr);
 }
 
@@ -354,7 +354,7 @@ void run_standstill_workload(uint64_t seed) {
           return drain_rack(coordinator, request, *drain);
         }),
         "a drain past a standstill");
-  await_calm();
+  await_emulated_calm();
 }
 
 void run_dead_disk_workload(uint64_t seed) {
@@ -400,7 +400,7 @@ void run_dead_disk_workload(uint64_t seed) {
         "a drain past a dead disk");
   require(drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
-  await_calm();
+  await_emulated_calm();
   for (const auto& [name, move] : the_store().all<proto::MoveRecord>("moves")) {
     if (move.reason().find("image") != std::string::npos) note("an image was given up");
   }

@@ -27,4 +27,7 @@ void run_dead_disk_workload(uint64_t seed);
 // moment of a pause. Their leaders still hear from them.
 void run_standstill_workload(uint64_t seed);
 
+// Demands that every emulated guest soon runs, with two whole replicas of its image.
+void await_emulated_calm();
+
 }  // namespace gangway::sim

@@ -42,6 +42,7 @@ struct Machine {
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
   Path data_dir() const { return Path(name) / "data"; }
   Path run_dir() const { return Path(name) / "run"; }
+  Path system_root() const { return Path(name) / "system"; }  // its /proc and its /run
   Path arrivals_log() const { return Path(name) / "arrivals"; }
   bool reaches(const Machine& other) const {
     if (lost_racks.contains(other.rack) || other.lost_racks.contains(rack)) return false;
@@ -95,10 +96,14 @@ class World {
   Process* current = nullptr;    // whose code is running
   std::deque<Machine> machines;
   Time vault_written_at;  // on any of them
+  Time last_start;        // of a domain, by an administrator or by autostart
   std::function<void(const std::string& guest)> on_pause = [](const std::string&) {};
   std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
+  std::function<void(Machine&)> on_urgent_call = [](Machine&) {};  // before its thread begins
   std::function<void(Machine& destination)> on_load_in_pause = [](Machine&) {};
   std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};
+  // Gangway has resumed a domain that came from another host, has started one, or has settled one.
+  std::function<void(Machine&, const std::string& uuid)> on_entry = [](auto&, auto&) {};
   std::map<std::string, uint64_t> seen;  // how often each path was taken
 
  private:

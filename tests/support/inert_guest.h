@@ -11,7 +11,7 @@ class InertVmm : public DirectVmm, public PlainMemory {
   Memory& memory() override { return *this; }
   void pause() override {}
   void resume() override {}
-  void set_throttle(double) override {}
+  void set_throttle(double, Time) override {}
   std::string save_device_state() override { return ""; }
   void load_device_state(std::string_view) override {}
   bool is_alive() override { return true; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lists.h"
 #include "ledger/rules/fetches.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/vault_keys.h"
@@ -12,10 +13,14 @@ using net::Identity;
 
 namespace {
 
-std::string ticket_key(const std::string& gang, const std::string& destination) {
+proto::DrainRecord drain_of(const std::string& gang) {
   proto::DrainRecord drain;
   drain.set_order_key("the order key of " + gang);
-  return ledger::derive_ticket_key(drain, destination);
+  return drain;
+}
+
+std::string ticket_key(const std::string& gang, const std::string& destination) {
+  return ledger::derive_ticket_key(drain_of(gang), destination);
 }
 
 }  // namespace
@@ -74,7 +79,7 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
 }
 
 proto::Done MemoryLedger::record_stats(const proto::ReportMoveStats& request, const Identity&) {
-  if (moves.contains(request.id()) && request.outlasting_pause_us() == 0)
+  if (moves.contains(request.id()) && request.has_stats())
     *moves[request.id()].mutable_stats() = request.stats();
   return {};
 }
@@ -136,6 +141,16 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
     }
     if (name != caller.name) host.set_ticket_key(ticket_key(request.gang(), name));
   }
+  const auto tell = [&](const std::string& domain) {
+    ledger::tell_tenant_secret(drain_of(request.gang()), domain, *reply.mutable_gang());
+  };
+  for (const auto& [name, guest] : guests) {
+    if (has(ledger::hosts_named_by(guest), caller.name))
+      tell(ledger::dedup_domain_of(guest.definition()));
+  }
+  for (const auto& [name, guest] : staged) {
+    if (guest.destination() == caller.name) tell(guest.dedup_domain());
+  }
   return reply;
 }
 
@@ -145,6 +160,8 @@ proto::StagingAccess MemoryLedger::staging_access(const proto::CheckStaging& req
   *reply.mutable_gang() = gangs.at(request.gang());
   *reply.mutable_guest() = staged.at(request.guest());
   *reply.mutable_destination() = hosts.at(reply.guest().destination());
+  ledger::tell_tenant_secret(drain_of(request.gang()), reply.guest().dedup_domain(),
+                             *reply.mutable_gang());
   reply.set_ticket_key(ticket_key(request.gang(), reply.guest().destination()));
   return reply;
 }
@@ -175,6 +192,8 @@ proto::Leader MemoryLedger::elect_leader(const proto::ElectLeader& request,
   const bool challenging = request.action() == proto::ElectLeader::GIVE_NOTICE;
   if (challenging && takeover_notice == 0) takeover_notice = ++last_takeover_notice_;
   proto::Leader reply = leader;
+  if (!holds.contains(caller.rack)) holds[caller.rack].set_is_complete(true);
+  if (request.action() == proto::ElectLeader::TAKE) *reply.mutable_holds() = holds[caller.rack];
   if (request.has_holds() && stores_holds)
     *reply.mutable_holds() = holds[caller.rack] = request.holds();
   reply.set_takeover_notice(challenging ? takeover_notice : std::exchange(takeover_notice, 0));

@@ -115,6 +115,7 @@ class MockOpenStack {
                           {"uuid", each.uuid},
                           {"instance_uuid", uuid},
                           {"source_compute", each.source},
+                          {"dest_compute", each.is_scheduled ? Json("a host") : Json()},
                           {"status", each.status}});
         }
       }

@@ -16,7 +16,13 @@ class Scratch {
     std::string pattern = std::filesystem::temp_directory_path() / "gangway-test-XXXXXX";
     root_ = mkdtemp(pattern.data());
   }
-  ~Scratch() { std::filesystem::remove_all(root_); }
+  // The test's daemons are never stopped, so a write that a thread has begun may still add a file.
+  ~Scratch() {
+    std::error_code error;
+    do {
+      std::filesystem::remove_all(root_, error);
+    } while (error == std::errc::directory_not_empty);
+  }
 
   Path operator/(std::string_view name) const { return root_ / name; }
   Path write(std::string_view name, std::string_view content) const {

@@ -260,9 +260,9 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
     health.set_disk_free_bytes(hosts_.at(name).disk_free);
   }
   for (const auto& [id, destination] : rack.running) {
-    proto::MoveProgress& progress = *report.add_started();
-    progress.set_id(id);
-    progress.set_is_winding_down(winding_down);
+    proto::MoveProgress& move = *report.add_started() = progress;
+    move.set_id(id);
+    move.set_is_winding_down(winding_down);
   }
   report.mutable_staged()->Swap(&rack.ended_passes);
   report.set_bytes_out(rack.bytes_out);
@@ -354,6 +354,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   request.mutable_open()->set_destination(order.destination());
   request.mutable_open()->set_term(order.term());
   request.mutable_open()->set_max_pause_us(order.max_pause_us());
+  if (order.has_max_slowdown()) request.mutable_open()->set_max_slowdown(order.max_slowdown());
   request.mutable_open()->set_signature(order.signature());
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;

@@ -68,6 +68,7 @@ class SimulatedRacks {
   bool hold_orders = false;          // those that a leader has started do not reach their sources
   bool hold_stats = false;           // sources do not account for their decided moves
   bool winding_down = false;         // sources say that they wait for the pages of their moves
+  proto::MoveProgress progress;      // what each source says of its open moves, besides
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
   std::set<std::string> going_down;  // these hosts say that a shutdown is scheduled

@@ -85,6 +85,9 @@ class StoreCluster {
   void kill(int member) {
     prctl(PR_SET_CHILD_SUBREAPER, 1);  // so as to wait for its etcd too
     signal(member, SIGKILL);
+    wait_until_dead(member);
+  }
+  void wait_until_dead(int member) {
     while (keepers_[member] != 0 && waitpid(-keepers_[member], nullptr, 0) > 0) continue;
     keepers_[member] = 0;
   }

@@ -3,10 +3,21 @@
 //   test-supervisor DIRECTORY NAME BOOT_ID ABANDON MEMBER=ADDRESS...
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
 #include "etcd/supervisor/supervisor.h"
+
+// Replaces the C library's. While a file has a sibling FILE.fatal, syncing it kills this process
+// and its group.
+extern "C" int fdatasync(int descriptor) {
+  std::error_code unknown;
+  const auto file =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
+  if (std::filesystem::exists(file.string() + ".fatal", unknown)) kill(0, SIGKILL);
+  return syscall(SYS_fdatasync, descriptor);
+}
 
 int main(int argc, char** argv) {
   using namespace gangway;

@@ -21,14 +21,15 @@ def explain(record, uplinks, report):
     moves = record.drains[-1].get("moves", [])
 
     reverse = sum(carried[rack, "in"] for rack in record.scenario.drained)
-    in_bytes = _divide(report["core_bytes"] - reverse, report["floor_bytes"], moves)
+    files = report.get("accounting", {}).get("of_disks", 0) / max(_total(moves, "disk_bytes"), 1)
+    in_bytes = _divide(report["core_bytes"] - reverse, report["floor_bytes"], moves, files)
 
     rack, direction = max(carried, key=carried.get)
     end = "source" if direction == "out" else "destination"
     its_moves = [move for move in moves if record.scenario.rack_of(move[end]) == rack]
     rate = record.cap() / 8
     edges, so_far = _progress(uplinks[rack, direction], *record.span())
-    busy = _divide(so_far[-1] - so_far[0], report["floor_seconds"] * rate, its_moves)
+    busy = _divide(so_far[-1] - so_far[0], report["floor_seconds"] * rate, its_moves, files)
     return {
         "core_bytes": in_bytes | {"reverse": reverse},
         "busiest_uplink": {"rack": rack, "direction": direction},
@@ -36,11 +37,14 @@ def explain(record, uplinks, report):
     }
 
 
-def _divide(total, floor, moves):
-    pages, offers, wire = (
-        sum(int(move.get("stats", {}).get("pages", {}).get(key, 0)) for move in moves)
-        for key in ("page_bytes", "offer_bytes", "wire_bytes")
-    )
+def _total(moves, key):
+    return sum(int(move.get("stats", {}).get("pages", {}).get(key, 0)) for move in moves)
+
+
+def _divide(total, floor, moves, files):
+    """`files` is what crossed for each byte of a local file. Those count as pages."""
+    pages = _total(moves, "page_bytes") + round(files * _total(moves, "disk_bytes"))
+    offers, wire = _total(moves, "offer_bytes"), _total(moves, "wire_bytes")
     return {
         "floor": floor,
         "pages_beyond_floor": pages - floor,

@@ -27,6 +27,7 @@ def weigh(layout, record, batches, uplinks):
     violations = [
         *(violation for each in histories.values() for violation in each.violations),
         *outcome.check_final_state(record),
+        *outcome.check_disks(record),
         *outcome.check_decisions(record, histories),
         *outcome.check_daemons(record),
         *replay.check_witnesses(layout, record),
@@ -41,6 +42,7 @@ def weigh(layout, record, batches, uplinks):
         "seed": scenario.seed,
         **_timing(layout, record, status),
         "memory_bytes": sum(guest.family.memory for guest in scenario.leaving()),
+        "disk_bytes": (record.last("command") or record.last("up")).get("disk_bytes", 0),
         "core_bytes": network.pop("core_bytes", None),
         "peak_over_cap": network.pop("peak_over_cap", None),
         "moves": _moves(record, histories),

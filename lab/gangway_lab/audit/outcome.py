@@ -36,6 +36,13 @@ def check_final_state(record):
                 yield f"{name} did not keep its TCP connection"
 
 
+def check_disks(record):
+    checked = record.last("final_check").get("disks", {})
+    for guest in record.scenario.guests:
+        if guest.family.disks:
+            yield from checked.get(guest.name, [f"{guest.name}'s disks were not checked"])
+
+
 def _may_wait_for(hosts, final_check, name):
     """A guest that is in a move, or has no process, may need pages that any of them holds."""
     vm, copies = (final_check["vms"] or {}).get(name, {}), final_check["copies"][name]

@@ -11,12 +11,14 @@ from ..arrivals import ZERO_PAGE, Batch
 from ..units import PAGE, SECOND_NS, format_bytes
 from .record import Record
 
+_CHUNK = 64 << 10
 _ZERO_PAGE = numpy.frombuffer(ZERO_PAGE, numpy.uint64)[0]
 
 # What may enter the racks besides the logged batches.
 _HEADERS = 0.03  # of those: TLS, TCP, IP and Ethernet, and acknowledgements
 _FOR_EACH_OFFER = 12
 _FOR_EACH_REPEATED_OFFER = 64  # the outline of the old page, against which a delta is made
+_FOR_EACH_DISK_CALL = 600  # its envelopes and packets, both ways, and a share of a seal
 _FOR_EACH_MOVE = 48_000  # connections, control messages and device state
 _FOR_EACH_BYTE_RESTORED = 2  # in another rack: whole frames cross, with other guests' pages in them
 _FOR_EACH_GUEST = 4_000  # surveys, orders and records
@@ -25,6 +27,7 @@ _FOR_EACH_BUSY_RACK_SECOND = 40_000  # grants
 _FOR_EACH_HOST_SECOND = 200
 _CAP_SECONDS_FOR_EACH_FAULT = 0.5  # what was on its way to a host that failed, and retransmissions
 _RETURN_NS = 10 * SECOND_NS  # until a host that was struck is surely believed in again
+_ALONE_NS = 5 * SECOND_NS  # until a host has missed its last mirror, and has synced by itself
 _HOLD_BYTES_BACK = ("pause", "partition", "one-way")  # in sockets, until the fault is undone
 
 
@@ -181,6 +184,22 @@ def check(record, batches, counted):
             yield f"{early} pages crossed before the command was given"
     yield from _check_nothing_was_dropped(record)
     yield from _check_kept(record, batches)
+    yield from _check_chunks(record, batches)
+
+
+def _check_chunks(record: Record, batches: list[Batch]) -> Iterator[str]:
+    """A chunk of a local file crosses again only if the rack has lost it, and is then reported."""
+    if record.last("command").get("dedup", "rack") != "rack" or record.faults():
+        return
+    is_staged = bool(record.last("stage"))
+    groups = collections.defaultdict(list)
+    for batch in batches:
+        gang = 0 if is_staged else batch.gang
+        groups[gang, record.scenario.rack_of(batch.host), batch.tenant].append(batch.chunks)
+    names = (numpy.frombuffer(b"".join(group), numpy.uint64) for group in groups.values())
+    again = sum(_repeats(numpy.sort(each)) for each in names)
+    if again and again > (reported := record.claimed_pages("disk_bytes_resent") // _CHUNK):
+        yield f"{again} chunks of local files crossed into a rack again, and {reported} are reported"
 
 
 def _check_nothing_was_dropped(record):
@@ -225,6 +244,18 @@ def _scaled_up(record, sampled):
     return sampled if record.one_in == 1 else record.one_in * (sampled + 5 * sampled**0.5 + 25)
 
 
+def _had_no_mirror(record: Record, batch: Batch, last_ns: int) -> bool:
+    """Whether it was among its host's last, and all other hosts of its rack were out or just back."""
+    others = set(record.scenario.racks[record.scenario.rack_of(batch.host)].hosts) - {batch.host}
+    out = {
+        host
+        for fault in record.faults()
+        if fault["ns"] - SECOND_NS <= batch.ns <= fault["until"] + _RETURN_NS
+        for host in fault["hosts"]
+    }
+    return bool(others) and others <= out and batch.ns >= last_ns - _ALONE_NS
+
+
 def _check_kept(record, batches):
     if record.last("returned").get("status", 0) is None:
         return  # the lab gave up while pages were still moving
@@ -232,9 +263,12 @@ def _check_kept(record, batches):
     # A daemon that was frozen until after the drain logs what its sockets held only when it wakes.
     ended = record.last("returned").get("ns", math.inf)
     admitted = _admitted_racks(record)
+    last_ns = {batch.host: batch.ns for batch in sorted(batches, key=lambda batch: batch.ns)}
     for batch in batches:
         is_doubted = record.scenario.rack_of(batch.host) in admitted
         if batch.kept or (is_doubted and _was_held_back(record, batch)):
+            continue
+        if _had_no_mirror(record, batch, last_ns[batch.host]):
             continue
         if not any(
             batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= min(batch.ns, ended)
@@ -262,6 +296,7 @@ def reconcile(record, batches, core_bytes):
     allowed = (
         _HEADERS * logged
         + _offer_bytes(record, batches)
+        + _FOR_EACH_DISK_CALL * sum(batch.disk_calls for batch in batches)
         + _FOR_EACH_MOVE * moves
         + _FOR_EACH_BYTE_RESTORED * _restored_elsewhere(record)
         + _FOR_EACH_GUEST * len(scenario.guests)
@@ -270,6 +305,7 @@ def reconcile(record, batches, core_bytes):
     )
     return {
         "logged_bytes": logged,
+        "of_disks": sum(b.wire_bytes for b in batches if b.disk_calls and b.ns >= record.span()[0]),
         "overhead_bytes": core_bytes - logged,
         "allowed_bytes": int(allowed),
     }

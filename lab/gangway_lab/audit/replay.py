@@ -30,9 +30,22 @@ def check_witnesses(layout, record):
             yield f"{name} resumed on {line['host']} with memory that differs from its replay"
 
 
+def _disks(layout, guest, command):
+    return [
+        {
+            "spec": str(layout.disk_spec(guest.name, disk.device)),
+            "writes": command["disk_writes"][guest.name][index],
+            "base_must_cross": bool(disk.base) and set(disk.base.racks).isdisjoint(command["to"]),
+        }
+        for index, disk in enumerate(guest.family.disks)
+    ]
+
+
 def floor(layout, record):
     """floor_bytes, floor_seconds and content, as lab/README.md defines them."""
     scenario, command = record.scenario, record.last("command")
+    if command.get("floor"):
+        return command["floor"]  # from `gangway-lab floor`
     if not all(
         layout.guest_snapshot(guest.name).exists()
         for guest in qemu_guests.with_snapshots(scenario.guests)
@@ -44,6 +57,7 @@ def floor(layout, record):
             "writes": command["writes"][guest.name],
             "rack": guest.family.rack,
             "leaving": guest.family.rack in scenario.drained,
+            "disks": _disks(layout, guest, command),
         }
         for guest in scenario.guests
         if guest.family.rack in (*scenario.drained, *command["to"])

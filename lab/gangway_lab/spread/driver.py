@@ -1,6 +1,10 @@
 """`gangway-lab drive`: the administrator's commands, from any one of the machines."""
 
+import contextlib
+import math
 import time
+from pathlib import Path
+from typing import Any
 
 from .. import configs, drain, errors, network
 from ..client import Client
@@ -11,6 +15,9 @@ from .plan import Plan
 
 FOLDER = "drive"
 _TIMEOUT = 300  # seconds: for all hosts to start, and for guests to be recovered
+_NOT_SAFE = 3  # the exit status of such a drain's report
+_FLOORS = 3
+_LEAST_DEADLINE = 90  # seconds, which leaves a small drain time for its faults
 
 
 def drive(arguments):
@@ -34,11 +41,28 @@ def drive(arguments):
     if arguments.create_only:
         return 0
     events.add("command", **terms)
-    status = drain.wait(client.start(*command), scenario.deadline)
+    status = drain.wait(client.start(*command), _deadline(plan, terms))
     events.add("returned", status=status)
+    if status is None:
+        _cancel(client, layout.drain_reports / "drain.json")
     events.add("listed", vms=_list_once_all_run(client))
     clock.note(events, plan.addresses)
     return errors.ERROR if status is None else status
+
+
+def _deadline(plan: Plan, terms: dict[str, Any]) -> float:
+    """Machines cost money, and a drain that takes this long has already missed its aim."""
+    floor = plan.floor(terms)
+    longest = max(_FLOORS * floor["floor_seconds"], _LEAST_DEADLINE) if floor else math.inf
+    return min(plan.scenario.deadline, longest)
+
+
+def _cancel(client: Client, report: Path) -> None:
+    """The records of a drain that was given up on can still be judged."""
+    for words in ("drains", "cancel"), ("drains", "watch"):
+        drain.wait(client.start(*words), _TIMEOUT)
+    with contextlib.suppress(errors.LabError):
+        report.write_text(client.run("--json", "drains", "report", statuses=(0, _NOT_SAFE)))
 
 
 def _list_once_all_run(client):

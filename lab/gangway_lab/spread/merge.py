@@ -2,6 +2,7 @@
 
 import base64
 import collections
+import math
 
 import numpy
 
@@ -12,7 +13,9 @@ from ..audit.history import copy_of
 from ..audit.record import Record
 from ..errors import BadInput
 from ..scenario import FAULTS
+from ..units import SECOND_NS
 from ..uplinks import DIRECTIONS
+from .declared import Declared
 from .machine import QUIET_BYTES, SAMPLE_PERIOD_NS
 
 
@@ -29,6 +32,7 @@ def examine(plan, layout, packs, declared, skew_ns):
     record.last("command")["writes"] = {
         name: _writes_at_command(record, name) for name in record.logs
     }
+    record.last("command")["floor"] = plan.floor(record.last("command"))
     record.events += _power(record, plan, boots) + _declared(record, plan, declared)
     record.events += [event for boot in boots for event in boot["events"]]
     record.events += _ending(record, boots)
@@ -110,13 +114,14 @@ def _last_sign_of_life(boot):
 
 
 def _declared(record, plan, declared):
-    """Their times are not known, so each is taken to last the whole drain."""
-    events = []
-    for do, target in declared:
+    events, (command, returned) = [], record.span()
+    for do, target, begin, end in map(Declared.parse, declared):
         rack = plan.scenario.racks.get(target)
         if do not in FAULTS or not (rack or target in plan.addresses):
             raise BadInput(f"--struck {do} {target}: expected a fault, and a host or a rack")
-        events += _fault(do, list(rack.hosts) if rack else [target], *record.span())
+        ended = returned if math.isinf(end) else command + round(end * SECOND_NS)
+        hosts = list(rack.hosts) if rack else [target]
+        events += _fault(do, hosts, command + round(begin * SECOND_NS), ended)
     return events
 
 

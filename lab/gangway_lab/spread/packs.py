@@ -9,6 +9,8 @@ import base64
 import json
 import lzma
 import time
+from pathlib import Path
+from typing import Any
 
 from .. import arrivals, final_check, processes, qemu_guests, report
 from ..errors import BadInput
@@ -27,9 +29,7 @@ def pack(arguments):
     plan = Plan(arguments.dir)
     contents = {
         "one_in": arguments.one_in,
-        "boots": [
-            _boot(plan, layout, arguments.one_in) for layout in machine.boots(arguments.logs)
-        ],
+        "boots": [_boot(plan, layout, arguments.one_in) for layout in _boots(arguments.logs)],
     }
     if (arguments.logs / driver.FOLDER).exists():
         layout = Layout(arguments.logs / driver.FOLDER)
@@ -39,6 +39,31 @@ def pack(arguments):
         contents["domains"] = {guest.name: guest.family.hardware.autostart for guest in domains}
     arguments.out.write_bytes(lzma.compress(json.dumps(contents).encode()))
     return 0
+
+
+def begin_again(logs: Path) -> None:
+    """Leaves all that has happened out of later packs, as if the guests had just started here."""
+    Events(machine.boots(logs)[-1].events).add("again")
+    drive = Layout(logs / driver.FOLDER)
+    for file in (drive.events, *drive.drain_reports.glob("*")):
+        file.unlink(missing_ok=True)
+
+
+def _begun_again_at(layout: Layout) -> int:
+    return max((e["ns"] for e in Events(layout.events).read() if e["event"] == "again"), default=0)
+
+
+def _boots(logs: Path) -> list[Layout]:
+    boots = machine.boots(logs)
+    return boots[max((n for n, boot in enumerate(boots) if _begun_again_at(boot)), default=0) :]
+
+
+def _guest_log_since(lines: list[dict[str, Any]], since: int) -> list[dict[str, Any]]:
+    earlier = [line for line in lines if line["monotonic_ns"] < since]
+    if not earlier or earlier[-1]["event"] not in ("start", "resume"):
+        return lines[len(earlier) :]
+    start = {key: earlier[-1][key] for key in ("host", "pid", "monotonic_ns", "writes")}
+    return [start | {"event": "start"}, *lines[len(earlier) :]]
 
 
 def collate(arguments):
@@ -65,7 +90,9 @@ def _events(layout):
 
 def _boot(plan, layout, one_in):
     events, common = _events(layout)
-    host = events[0]["host"]
+    host, since = events[0]["host"], _begun_again_at(layout)
+    if since:
+        events = [events[0], *(e for e in events[1:] if e["ns"] > common(since))]
     files, names = layout.host(host), [guest.name for guest in plan.scenario.guests]
     reaper, copies = machine.live_reaper(layout), {}
     asked = time.monotonic_ns()
@@ -80,13 +107,14 @@ def _boot(plan, layout, one_in):
     qemu_guests.write_proofs(layout, ran_here, copies, None)
 
     def lines(file_of):
-        found = {name: read_lines(file_of(name)) for name in names}
+        found = {name: _guest_log_since(read_lines(file_of(name)), since) for name in names}
         return {
             name: [line | {"monotonic_ns": common(line["monotonic_ns"])} for line in each]
             for name, each in found.items()
             if each
         }
 
+    batches = [batch for batch in arrivals.read(files.arrivals, host) if batch.ns >= since]
     last = json.loads(machine.usage_file(layout).read_text())
     return {
         "host": host,
@@ -98,8 +126,8 @@ def _boot(plan, layout, one_in):
         "copies": copies,
         "logs": lines(layout.guest_log),
         "side_logs": lines(layout.guest_side_log),
-        "arrivals": _arrivals(arrivals.read(files.arrivals, host), common, one_in),
-        "samples": _samples(layout.uplink_samples, common),
+        "arrivals": _arrivals(batches, common, one_in),
+        "samples": _samples(layout.uplink_samples, common, since),
         "daemon_logs": {
             log.name: log.read_text(errors="replace")[-_LOG_TAIL_BYTES:]
             for log in files.home.glob("*.log")
@@ -114,7 +142,9 @@ def _arrivals(batches, common, one_in):
         fields = {name: getattr(batch, name) for name in ("gang", "tenant", "kept", "synced")}
         key = batch.ns // SECOND_NS, *fields.values()
         fields["ns"] = common(batch.ns)
-        total = sums.setdefault(key, dict(fields, wire_bytes=0, pages=0, names=bytearray()))
+        counts = dict(wire_bytes=0, pages=0, disk_calls=0, names=bytearray())
+        total = sums.setdefault(key, fields | counts)
+        total["disk_calls"] += batch.disk_calls
         total["wire_bytes"] += batch.wire_bytes
         total["pages"] += batch.pages
         for at in range(0, len(batch.names), 8):
@@ -124,13 +154,16 @@ def _arrivals(batches, common, one_in):
     return [total | {"names": base64.b64encode(total["names"]).decode()} for total in sums.values()]
 
 
-def _samples(file, common):
+def _samples(file, common, since):
     """Columns of differences from the row before: microseconds before and after, and out and in."""
     if not file.exists():
         return None
     data = file.read_bytes()
     flat = array.array("q", data[: len(data) // 40 * 40])
     rows = list(zip(flat[0::5], flat[4::5], flat[1::5], flat[3::5]))
+    if since:
+        rows = [row for row in rows if row[0] >= since] or rows[-1:]
+        rows = [(*row[:2], row[2] - rows[0][2], row[3] - rows[0][3]) for row in rows]
     columns, last = [[], [], [], []], (0, 0, 0, 0)
     for (before, after, out, inward), following in zip(rows, [*rows[1:], None]):
         if following and last[0] and sum(following[2:]) - sum(last[2:]) < QUIET_BYTES:

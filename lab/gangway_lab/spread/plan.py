@@ -1,6 +1,8 @@
 """The directory that every machine is given: the scenario, the addresses and the certificates."""
 
+import json
 import socket
+from typing import Any
 
 from .. import configs
 from .. import scenario as scenarios
@@ -10,6 +12,8 @@ from ..layout import Layout, claim_directory
 
 def prepare(arguments):
     scenario = scenarios.load(arguments.scenario).with_seed(arguments.seed)
+    if any(guest.family.disks for guest in scenario.guests):
+        raise BadInput("local disks need a lab on one machine; use `gangway-lab run`")
     names = [*scenarios.CONTROL_HOSTS, *scenario.hosts()]
     listed = arguments.addresses.read_text().split()
     if len(listed) < len(names):
@@ -54,6 +58,14 @@ class Plan:
         self.scenario = self._shared.load_scenario()
         self.witness = settings["witness"]
         self.addresses = settings["addresses"]  # by host, in the order of the list
+        self.floor_file = directory / "floor.json"
+
+    def floor(self, terms: dict[str, Any]) -> dict[str, Any] | None:
+        """As in the report, for a drain with those terms; or None if it has not been worked out."""
+        found = json.loads(self.floor_file.read_text()) if self.floor_file.exists() else {}
+        if not found or sorted(found.pop("to")) != sorted(terms["to"]):
+            return None
+        return found | {"floor_seconds": found["floor_seconds"] * self.scenario.cap / terms["cap"]}
 
     def layout(self, directory):
         """Of a new folder of logs."""

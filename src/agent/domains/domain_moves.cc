@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "agent/domains/award.h"
+#include "agent/domains/own_disks.h"
 #include "agent/nova/nova_host.h"
 #include "ledger/rules/domains.h"
 
@@ -164,15 +165,17 @@ Task<proto::MoveFile> DomainMoves::file_from(const proto::GuestRecord& record) {
   co_return file;
 }
 
-Task<> DomainMoves::fence_destination(proto::MoveFile file) {
+Task<std::function<void()>> DomainMoves::fence_destination(proto::MoveFile file) {
   co_await fence(file);
   const proto::LibvirtDomain& domain = file.guest().libvirt();
+  std::function<void()> check_headers;
   const uint64_t stamp = co_await parts_.libvirt.run([&](DomainHost& host) {
-    host.define_arrival(domain, file.saved());
+    check_headers = host.define_arrival(file);
     return host.stamp_of(domain).definition;
   });
   co_await parts_.files.set_stamp(domain.uuid(), stamp);
   co_await check_size_of_next_boot(file);
+  co_return check_headers;
 }
 
 // Another host has chosen that size, and an autostart would not look at the room.
@@ -214,6 +217,9 @@ Task<> DomainMoves::keep_restoring_displaced() {
 // ---- A domain that is shut off
 
 Task<proto::GuestDefinition> DomainMoves::describe_shut_off(std::string uuid) {
+  // Its disks may have other names just now.
+  if (const auto* file = parts_.files.find(uuid); file && file->guest().libvirt().has_local_disks())
+    throw Error(Error::kConflict, "{} has not yet settled the domain's last move", self_.host);
   co_return (co_await parts_.inventory.describe_shut_off(std::move(uuid))).definition;
 }
 
@@ -232,8 +238,23 @@ Task<DomainHost::DefinitionLock> DomainMoves::lock_unchanged(const Leaving& leav
   co_return lock;
 }
 
-Task<> DomainMoves::fence_and_define(proto::MoveFile file, proto::DomainFiles files) {
-  co_await fence(file);
+Task<> DomainMoves::check_same_local_files(const Leaving& leaving) {
+  const proto::LibvirtDomain& before = leaving.found.definition.libvirt();
+  if (before.local_files().empty()) co_return;
+  co_await check_unchanged(leaving);
+  const auto found = co_await parts_.libvirt.run([&](DomainHost& host) {
+    return before.is_shut_off() ? host.describe_shut_off(before.uuid())
+                                : host.describe(before.uuid());
+  });
+  if (!found) throw Error(Error::kNotFound, "it has been started or stopped during its move");
+  const proto::LibvirtDomain& latest = found->definition.libvirt();
+  if (!latest.obstacle().empty()) throw Error(Error::kInvalid, "{}", latest.obstacle());
+  constexpr auto kPath = &proto::LibvirtDomain::LocalFile::path;
+  if (!std::ranges::equal(before.local_files(), latest.local_files(), {}, kPath, kPath))
+    throw Error(Error::kConflict, "its disks were changed during its move");
+}
+
+Task<> DomainMoves::define_shut_off(proto::MoveFile file, proto::DomainFiles files) {
   const uint64_t stamp = co_await parts_.libvirt.run([&](DomainHost& host) {
     host.define_shut_off(file, files);
     return host.stamp_of(file.guest().libvirt()).definition;
@@ -256,6 +277,11 @@ std::set<std::string> DomainMoves::fenced_guests() const {
   std::set<std::string> guests;
   for (const auto& [uuid, file] : parts_.files.all()) guests.insert(file.guest().name());
   return guests;
+}
+
+bool DomainMoves::has_file_of(uint64_t move) const {
+  return std::ranges::any_of(parts_.files.all(),
+                             [&](const auto& each) { return each.second.move() == move; });
 }
 
 std::set<std::string> DomainMoves::stopped_guests() const {
@@ -330,6 +356,7 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
     if (verdict == Verdict::kOpen ? state.is_held : is_here)
       co_return co_await fence(co_await file_from(record));
   } else {
+    if (is_owner) co_await claim_disks(parts_, move, domain, /*must_be_here=*/false);
     co_await parts_.libvirt.run([&](DomainHost& host) {
       // The ledger does not tell a loser the UUID.
       is_owner ? host.unpark_autostart(domain) : host.remove_placeholders("");

@@ -42,7 +42,8 @@ class DomainMoves {
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
   Task<proto::MoveFile> file_from(const proto::GuestRecord& record);  // it asks the store
-  Task<> fence_destination(proto::MoveFile file);
+  // Returns what DomainHost::define_arrival() does.
+  Task<std::function<void()>> fence_destination(proto::MoveFile file);
   Task<> remove_placeholder(std::string uuid);  // of an arrival that has failed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
@@ -58,7 +59,10 @@ class DomainMoves {
   void keep_until_settled(const std::string& uuid, guest::DomainHost::DefinitionLock lock) {
     parts_.locks[uuid] = std::move(lock);
   }
-  Task<> fence_and_define(proto::MoveFile file, proto::DomainFiles files);
+  // Their copy takes long. Throws if one of them could no longer move.
+  Task<> check_same_local_files(const Leaving& leaving);
+  Task<> fence(proto::MoveFile file);  // writes it
+  Task<> define_shut_off(proto::MoveFile file, proto::DomainFiles files);
   // Throws if somebody has undefined it here since.
   Task<> check_still_defined(const proto::GuestRecord& record);
 
@@ -69,11 +73,11 @@ class DomainMoves {
   // The same for its other moves, once that has returned true.
   Task<bool> settle_others(std::string guest, const proto::HostAssignments& assignments);
   std::set<std::string> fenced_guests() const;
+  bool has_file_of(uint64_t move) const;
   std::set<std::string> stopped_guests() const;  // those with no instance, unless libvirt runs them
 
  private:
   Task<Inventory::Claim> claim_unfenced(std::string guest, std::string uuid);
-  Task<> fence(proto::MoveFile file);
   Task<> check_size_of_next_boot(const proto::MoveFile& file);
   Task<> end_move_without_file(proto::GuestRecord record);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/domains/domain_moves.h"
+#include "agent/domains/start_ban.h"
 #include "nova/settings.h"
 #include "rack/member.h"
 
@@ -18,6 +19,8 @@ class Domains {
   void add_nova(const nova::HostSettings& settings);  // before the next
   void route(rack::Member& member, const std::string& answer_key);
   void watch(rack::Member& member);  // once the guests are adopted
+  void on_new_hints(std::function<void()> tell) { parts_.on_new_hints = std::move(tell); }
+  void on_work(std::function<void(const std::string&)> tell) { parts_.on_work = std::move(tell); }
   MoveFiles& files() { return parts_.files; }
   DomainMoves& moves() { return moves_; }
   const DomainMoves& moves() const { return moves_; }
@@ -41,6 +44,7 @@ class Domains {
   DomainParts parts_;
   Libvirt& libvirt_ = parts_.libvirt;
   DomainMoves moves_{parts_};
+  StartBan start_ban_{libvirt_, parts_.ledger.unfenced()};
   std::shared_ptr<NovaHost> nova_;
   std::map<std::string, Semaphore> labelling_;  // by UUID
 };

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "disks/custody.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
 
@@ -51,8 +52,14 @@ void set_digest(DomainHost::Description& found) {
   }
   if (found.saved.ByteSizeLong() > ledger::kMaxSavedBytes)
     domain.set_obstacle("its definition is too long for the store; shorten its metadata");
-  domain.set_digest(
-      page::hash_text(found.definition.SerializeAsString() + found.saved.SerializeAsString()));
+  // A running guest's disks grow.
+  proto::GuestDefinition lasting = found.definition;
+  for (auto& file : *lasting.mutable_libvirt()->mutable_local_files()) file.clear_allocated_bytes();
+  for (std::string& need : *lasting.mutable_libvirt()->mutable_needs()) {
+    constexpr std::string_view kBeforeBytes = "carried write ";
+    if (need.starts_with(kBeforeBytes)) need.erase(0, need.find(' ', kBeforeBytes.size()));
+  }
+  domain.set_digest(page::hash_text(lasting.SerializeAsString() + found.saved.SerializeAsString()));
 }
 
 // Whether a LocalGuest of the one would have the same size, and share its pages alike.
@@ -131,16 +138,19 @@ Task<> Inventory::list() {
     if (!claimed_.contains(uuid) && file.move() != 0 && file.instance() == file.move())
       arrivals.emplace_back(file, guests_.directory_of(InstanceId{file.instance()}));
   }
-  std::set<MoveId> never_ran;
+  std::set<MoveId> never_ran, lack_disks;
   co_await libvirt_.run([&](DomainHost& host) {
     for (const DomainHost::Listed& each : host.list())
       found[each.uuid] = {each, host.stamp_of(names_of(each))};
     for (const auto& [file, directory] : arrivals) {
       if (host.state_of(file.guest().libvirt(), directory).never_ran)
         never_ran.insert(MoveId{file.move()});
+      const disks::Custody copies(host.disk_directories(), file.move(), file.guest().libvirt());
+      if (copies.is_torn()) lack_disks.insert(MoveId{file.move()});
     }
   });
   never_ran_ = std::move(never_ran);
+  lack_disks_ = std::move(lack_disks);
   silent_since_ = Time::max();
   for (const auto& [uuid, entry] : entries_) seen_at_[uuid] = now();
   std::erase_if(seen_at_, [](const auto& seen) { return now() > seen.second + kDepartureMemory; });
@@ -263,10 +273,13 @@ proto::Inventory Inventory::current() const {
     fence.set_uuid(uuid);
     fence.set_source(file.source());
     fence.set_destination(file.destination());
+    fence.set_has_local_disks(file.guest().libvirt().has_local_disks());
+    fence.set_is_shut_off(file.guest().libvirt().is_shut_off());
     const Motion motion =
         entries_.contains(uuid) ? entries_.at(uuid).listed.motion : Motion::kShutOff;
     const auto instance = guests_.domain(uuid);
     fence.set_never_ran(never_ran_.contains(MoveId{file.move()}));
+    fence.set_lacks_disks(lack_disks_.contains(MoveId{file.move()}));
     // An arrival is finished only after its handover. It is then the guest, even if a daemon has
     // died before it ended its hold.
     const bool was_handed_over = file.instance() == file.move() && !fence.never_ran();

@@ -12,7 +12,7 @@ class DomainNotices {
  public:
   explicit DomainNotices(ledger::Client& ledger) : ledger_(ledger) {}
 
-  // control/controllers/notices.cc lists the kinds.
+  // control/fleet/notices.cc lists the kinds.
   void add(const std::string& guest, std::string_view kind, const std::string& text);
   const std::deque<proto::Notices::Notice>& waiting() const { return waiting_; }
 

@@ -20,6 +20,7 @@ MoveStep after_handover(const MoveFacts& facts) {
   if (facts.process == kHeld) return facts.arrival == kNeverRan ? kEndProcess : kResume;
   const bool is_gone = facts.process == kNone;
   if (is_gone && !facts.has_rebooted && facts.arrival == kNeverRan) return kReportNeverRan;
+  if (is_gone && facts.lacks_disks) return kGiveBack;
   // One that is gone may have been migrated on with its definition.
   if (!is_gone && facts.owes_definition && !facts.is_defined) return kDefineAgain;
   return !is_gone || (!facts.has_rebooted && facts.arrival == kRan) ? kReportResumed : kReportDied;

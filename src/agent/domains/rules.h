@@ -36,6 +36,7 @@ struct MoveFacts {
   bool is_redefined = false;  // others have replaced the definition that the move brought here
   bool has_disks_in_doubt = false;  // it counts only for a domain that was returned to its source
   bool is_awarded = false;          // from the ledger: `gangway vm settle` has named this host
+  bool lacks_disks = false;         // local ones, at a destination whose arrival is awaited
 
   auto operator<=>(const MoveFacts&) const = default;
 };
@@ -54,6 +55,7 @@ enum class MoveStep {
   kReportResumed,  // after syncing what is needed to start the domain here
   kReportDied,     // likewise
   kReportNeverRan,
+  kGiveBack,  // so that the source keeps its older disks, and an administrator chooses
   kEndWait,
   kDisownVerdict,  // so that the move is unknown, and an administrator says who keeps the domain
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/domains/award.h"
+#include "agent/domains/own_disks.h"
 #include "agent/nova/nova_host.h"
 #include "move/destination_move.h"
 #include "move/recovery.h"
@@ -80,7 +81,12 @@ Task<> Settler::gather_facts() {
   if (facts_.autostart == Autostart::kOff && facts_.has_rebooted && file_.saved().autostart_once())
     facts_.autostart = Autostart::kOn;
   facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
-  facts_.awaits_keeper = record_->awaits_keeper();
+  if (record_->awaits_keeper())
+    facts_.awaits_keeper = !co_await are_disks_torn(parts_, move_, domain_);
+  if (!facts_.is_source && record_->uncommitted().awaits_arrival()) {
+    doubt_ = co_await why_disks_are_missing(parts_, move_, domain_);
+    facts_.lacks_disks = !doubt_.empty();
+  }
   // After a return or an award, it has been decided which definition counts.
   if (facts_.verdict == Verdict::kLost && !facts_.is_source && file_.has_stamp() &&
       record_->state() == proto::GuestRecord::RUNNING) {
@@ -96,7 +102,15 @@ Task<> Settler::gather_facts() {
   // Without a definition here, the destination has the only one.
   if (is_returned(facts_) && facts_.process == Process::kNone &&
       (facts_.is_defined || !domain_.is_transient())) {
-    doubt_ = co_await doubt_about_disks(parts_, file_.guest());
+    if (domain_.has_local_disks()) {
+      doubt_ = fmt::format(
+          "its local disks were handed over to {1}, which has lost them or its definition; once it "
+          "has them again, run `gangway vm settle {0} --on {1}`, and otherwise `gangway vm settle "
+          "{0} --on {2} --accept-old-disks`",
+          name_, file_.destination(), self.host);
+    } else {
+      doubt_ = co_await doubt_about_disks(parts_, file_.guest());
+    }
     facts_.has_disks_in_doubt = !doubt_.empty();
   }
 }
@@ -160,7 +174,11 @@ Task<> Settler::take(MoveStep step) {
       co_await sync_arrival();
       co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
     case kReportNeverRan:
+      co_await take_disks_names_back(parts_, move_, domain_);
       co_return co_await report(Report::NEVER_RAN);
+    case kGiveBack:
+      refusal_ = doubt_;
+      co_return co_await report(Report::GIVEN_BACK);
     case kKeepSpare:
       if (facts_.process != Process::kHeld && facts_.process != Process::kHeldButRuns)
         instance_.reset();
@@ -182,6 +200,7 @@ Task<> Settler::resume() {
   if (!facts_.is_source && facts_.process == Process::kHeld) {
     co_await resume_arrival();
   } else {
+    if (facts_.is_source) co_await claim_disks(parts_, move_, domain_, /*must_be_here=*/false);
     move::PauseNote::renew(directory_);
     co_await blocking().run([&] { instance_->vmm().resume(); }, Priority::kUrgent);
   }
@@ -192,14 +211,20 @@ Task<> Settler::resume() {
   instance_->note_running();
 }
 
-// Others may have resumed it after Finish and suspended it again, while no daemon was here. libvirt
-// gives both pauses the same reason. So it is resumed only if its memory is still what was sent.
+// Others may have resumed it after Finish and suspended it again, while no daemon was here. So it
+// is resumed only if its memory is still what was sent. If that differs although it has never run,
+// the source's copy is the better one.
 Task<> Settler::resume_arrival() {
+  using Ran = guest::Vmm::Ran;
   guest::Vmm& vmm = instance_->vmm();
-  const bool has_run =
-      co_await blocking().run([&] { return vmm.ran_since_arrival() == guest::Vmm::Ran::kYes; });
+  const Ran ran = co_await blocking().run([&] { return vmm.ran_since_arrival(); });
   const bool is_untouched =
-      !has_run && co_await move::matches_root(*instance_, record_->uncommitted());
+      ran != Ran::kYes && co_await move::matches_root(*instance_, record_->uncommitted());
+  if (!is_untouched && ran == Ran::kNo &&
+      co_await blocking().run([&] { return vmm.forbid_resume(); })) {
+    refusal_ = "its memory changed before it had run";
+    co_return spdlog::warn("it goes back to its source: {}: guest={}", refusal_, name_);
+  }
   if (is_untouched) {
     move::PauseNote::renew(directory_);
     refusal_ = co_await blocking().run([&] { return move::first_resume(vmm); }, Priority::kUrgent);
@@ -212,7 +237,7 @@ Task<> Settler::resume_arrival() {
     vmm.stay_suspended();
     vmm.resume();
   });
-  if (has_run) co_return;
+  if (ran == Ran::kYes) co_return;
   parts_.notices.add(name_, "kept",
                      "it stays paused, since somebody may have resumed and suspended it after it "
                      "had arrived. If nobody has, `virsh resume` it");
@@ -245,7 +270,9 @@ Task<> Settler::end_spare_copy() {
   const auto keep = [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); };
   co_await try_await(parts_.libvirt.run(keep), kept);
   instance_->vmm().set_undefines(!kept.empty());
+  spdlog::debug("ending its copy: guest={}", name_);
   co_await parts_.guests.destroy(instance_);
+  spdlog::debug("ended its copy: guest={}", name_);
   if (instance_->vmm().was_open_to_commands()) {
     parts_.notices.add(name_, "notice",
                        fmt::format("its paused copy here took commands for a while, as after a "
@@ -284,7 +311,13 @@ Task<bool> Settler::is_edited() {
 void Settler::tell_undefined(const std::string& kept, bool is_edited) {
   if (kept.empty()) return;
   has_undefined_ = true;
-  parts_.notices.add(name_, "undefined", "it has left this host; a copy is in " + kept);
+  // An event for each ordinary move would bury all others.
+  const std::string text = "it has left this host; a copy is in " + kept;
+  if (file_.source() != file_.destination() && record_ && !record_->is_awarded()) {
+    spdlog::info("{}: guest={}", text, name_);
+  } else {
+    parts_.notices.add(name_, "undefined", text);
+  }
   if (!is_edited) return;
   parts_.notices.add(name_, "kept",
                      "its definition was changed here after its move's pause, and may be newer "
@@ -324,6 +357,8 @@ Task<> Settler::release(bool start) {
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();
+  co_await (has_won ? claim_disks(parts_, move_, domain_, /*must_be_here=*/facts_.is_defined)
+                    : give_up_disks(parts_, file_, *record_));
   if (!has_won && facts_.is_source && domain_.is_shut_off() && !has_undefined_) {
     parts_.notices.add(name_, "notice",
                        fmt::format("it was undefined here already as its move ended. If you did "
@@ -336,11 +371,6 @@ Task<> Settler::release(bool start) {
     const bool runs = has_won ? facts_.process != Process::kNone
                               : record_->state() == proto::GuestRecord::RUNNING;
     if (has_won && runs && instance_) {
-      if (instance_->vmm().has_suspended_again()) {
-        parts_.notices.add(name_, "notice",
-                           "it was suspended during its move, and libvirt let it run when that "
-                           "failed. It has been suspended again; `virsh resume` ends that");
-      }
       instance_->note_running();
       co_await move::report_outlasting_pause(parts_.ledger.unfenced(), *instance_, directory_);
     }
@@ -380,6 +410,7 @@ Task<> Settler::release(bool start) {
       parts_.notices.add(name_, "kept", fmt::format("its autostart failed: {}", error->what()));
   }
   co_await parts_.ledger.ask(ledger::settled_request(name_, move_));
+  spdlog::debug("settled: guest={}", name_);
 }
 
 Error Settler::why_fenced() const {

@@ -21,6 +21,8 @@ struct DomainParts {
   NovaHost* nova = nullptr;  // if its configuration has a [nova]
   // By UUID, for shut-off domains that leave. Each ends with its move's verdict, or with its file.
   std::map<std::string, guest::DomainHost::DefinitionLock> locks;
+  std::function<void()> on_new_hints = [] {};  // their gang may have ended already
+  std::function<void(const std::string& guest)> on_work = [](auto&) {};  // for a drain's watchdog
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only

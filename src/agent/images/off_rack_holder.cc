@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "dedup/tenant_secrets.h"
 #include "ledger/rules/proofs.h"
 #include "page/compression.h"
 #include "page/digest_table.h"
@@ -72,9 +73,10 @@ Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::C
   const proto::HostAssignments::OffRackCopy& copy = frame.permit->off_rack_copy();
   if (copy.drain() != request.drain() || request.attempt() >= page::Fingerprinter::kMaxAttempts)
     throw Error(Error::kDenied, "that drain sends no such replica to {}", call.caller().name);
-  const proto::Gang gang = (co_await member_.permissions().get(request.drain()))->gang();
-  const page::Fingerprinter fingerprinter(gang.secret(), gang.fingerprint_bytes(),
-                                          copy.dedup_domain(), request.attempt());
+  const proto::Gang gang =
+      co_await dedup::terms_for(member_.permissions(), request.drain(), copy.dedup_domain());
+  const page::Fingerprinter fingerprinter =
+      dedup::fingerprinter_of(gang, copy.dedup_domain(), request.attempt());
   const page::Prover prover(fingerprinter, member_.name(), call.caller().name);
   const auto hashes = co_await compute().run([&] { return page::hash_pages(frame.pages.span()); });
 

@@ -19,9 +19,8 @@ Task<> fill(replication::RepairingReader& repairing_reader, std::string root,
   const auto pages = guest::numbers_in({0, static_cast<PageNumber>(local_guest.pages())});
   const auto is_right = [&]() -> Task<bool> {
     co_await local_guest.rehash(pages, compute(), Priority::kNormal);
-    const page::Digest found =
-        co_await local_guest.table().root(as_bytes(image.device_state()), Priority::kNormal);
-    co_return as_text(found.bytes) == root;
+    co_return co_await local_guest.table().has_stored_root(
+        root, page::sha256(as_bytes(image.device_state())));
   };
   if (co_await is_right()) co_return;
   // Loading the device state may have written to memory.

@@ -61,6 +61,11 @@ std::set<std::string> NovaClaims::guests() const {
   return guests;
 }
 
+std::string NovaClaims::guest_of(const std::string& uuid) {
+  const Entry* entry = find(uuid);
+  return entry != nullptr ? entry->claim.guest() : "";
+}
+
 Task<> NovaClaims::store(NovaClaim claim) {
   co_await blocking().run(
       [&] { replace_file(directory_ / claim.uuid(), claim.SerializeAsString()); });

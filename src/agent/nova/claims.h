@@ -26,6 +26,7 @@ class NovaClaims {
   Task<proto::NovaClaim> change(proto::ChangeNovaClaim request);  // for the coordinator
   Task<> end_lapsed(Time time);                                   // call it now and then
   std::set<std::string> guests() const;
+  std::string guest_of(const std::string& uuid);  // empty without a claim
 
   // ---- For the driver
 

@@ -7,6 +7,8 @@ namespace gangway::agent {
 namespace {
 
 constexpr std::string_view kIsolation = "isolation ";
+// Without it, an instance that has local files stays on its host, with the reason.
+constexpr bool kLocalDisksMove = true;
 
 bool is_left_to_nova(const std::string& need, const std::string& uuid) {
   const std::string kind = need.substr(0, need.find(' '));
@@ -28,6 +30,8 @@ void describe_for_nova(proto::GuestDefinition& guest, const nova::HostSettings& 
   if (is_unknown) guest.set_tenant(domain.uuid());
   const bool is_listed = settings.isolates(guest.tenant());
   if (is_unknown || is_listed) guest.set_isolated(true);
+  if (!kLocalDisksMove && !domain.local_files().empty())
+    domain.set_obstacle("Gangway does not move Nova's local disks; have Nova migrate it");
   if (!has_driver) return;
   // Nova touches a base image for each migration, which would change all domains that share it.
   domain.clear_seen();

@@ -21,6 +21,8 @@ constexpr char kDriverFile[] = "driver";
 // its instances only after the second of these.
 constexpr Duration kDriverIsSilent = 10s;
 constexpr Duration kDriverIsGone = 2min;
+constexpr int kEnoughMigrations =
+    64;  // at once: more than a host's cores carry, and those prepared
 constexpr Duration kLongestWait = 5s;
 constexpr Duration kPreparationLasts = 6h;  // a move may be queued behind large ones
 
@@ -81,6 +83,11 @@ void NovaHost::route(rack::Member& member) {
         to_finish_[request.uuid()] = request;
         co_return proto::Done();
       });
+  router.on<proto::AskNovaScheduler>(net::Allow::kControl,
+                                     [this, &member](auto& request, net::Call& call) {
+                                       rack::Pacer::attach(member, *call.connection);
+                                       return questions_.ask(request);
+                                     });
 }
 
 void NovaHost::start() {
@@ -126,10 +133,10 @@ void NovaHost::examine(proto::ExaminedHost& answer) const {
     *answer.add_findings() = net::problem(
         "nova", "no nova-compute with Gangway's driver calls gangwayd",
         "Set compute_driver = gangway.Driver in nova.conf, and start nova-compute as nova.user.");
-  } else if (max_migrations_ != 0) {
+  } else if (max_migrations_ != 0 && max_migrations_ < kEnoughMigrations) {
     *answer.add_findings() = net::warning(
         "nova", fmt::format("nova-compute allows only {} of its moves at once", max_migrations_),
-        "Set max_concurrent_live_migrations = 0 in nova.conf, and restart nova-compute.");
+        "Set max_concurrent_live_migrations = 100 in nova.conf, and restart nova-compute.");
   }
 }
 
@@ -165,8 +172,10 @@ Task<Json> NovaHost::answer(Json call) {
   const std::string name = field(call, "call");
   if (name == "poll") return poll(std::move(call));
   if (name == "busy") return note_busy(std::move(call));
+  if (name == "question") return questions_.exchange(std::move(call));
   const std::string uuid = field(call, "instance");
   if (!ledger::is_uuid(uuid)) throw Error(Error::kInvalid, "the call's \"instance\" is no UUID");
+  if (name == "working") return note_work(uuid);
   if (name == "may_arrive") return may_arrive(uuid);
   return name == "may_start" ? may_start(uuid, call["host"])
                              : answer_about_migration(name, uuid, std::move(call));
@@ -224,11 +233,16 @@ Task<Json> NovaHost::poll(Json call) {
                       {"migration", request.migration()},
                       {"outcome", request.has_moved() ? "moved" : "stayed"}});
   }
-  co_return Json{{"finish", finish}, {"deleted", deleted}};
+  co_return Json{{"finish", finish}, {"deleted", deleted}, {"has_questions", questions_.has_any()}};
 }
 
 Task<Json> NovaHost::note_busy(Json call) {
   co_await claims_.set_busy(field<std::set<std::string>>(call, "instances"));
+  co_return Json::object();
+}
+
+Task<Json> NovaHost::note_work(std::string uuid) {
+  parts_.on_work(claims_.guest_of(uuid));
   co_return Json::object();
 }
 

@@ -2,6 +2,7 @@
 
 #include "agent/domains/settler.h"
 #include "agent/nova/claims.h"
+#include "agent/nova/scheduler_questions.h"
 #include "base/json.h"
 #include "nova/settings.h"
 #include "rack/member.h"
@@ -37,6 +38,7 @@ class NovaHost {
   Task<Json> answer_about_migration(std::string name, std::string uuid, Json call);
   Task<Json> poll(Json call);
   Task<Json> note_busy(Json call);
+  Task<Json> note_work(std::string uuid);
   Task<Json> may_arrive(std::string uuid);
   Task<Json> may_start(std::string uuid, Json host_in_nova);
   Task<> set_driver(proto::Inventory::Nova driver);
@@ -46,6 +48,7 @@ class NovaHost {
   const nova::HostSettings settings_;
   DomainParts& parts_;
   NovaClaims claims_;
+  SchedulerQuestions questions_;
   // Empty until a driver has called. It outlasts the driver, since Nova may still send work here.
   proto::Inventory::Nova driver_;
   bool is_driver_gone_ = false;

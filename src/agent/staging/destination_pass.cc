@@ -65,8 +65,10 @@ proto::StagedOwner owner_of(const proto::StagedGuest& guest) {
 // A guest's list takes its memory at once, however few of its pages will fit.
 std::shared_ptr<dedup::StagedGuest> admit(dedup::StagedPages& staged,
                                           const dedup::StagingDisk& disk,
-                                          const proto::StagedOwner& owner, size_t pages) {
-  if (!staged.find_layout(owner, pages)) disk.check_memory(pages * sizeof(page::Fingerprint));
+                                          const proto::StagedGuest& guest, size_t pages) {
+  const proto::StagedOwner owner = owner_of(guest);
+  const size_t most_in_use = std::min<size_t>(pages, guest.memory_bytes() / kPageSize);
+  if (!staged.find_layout(owner, pages)) disk.check_memory(most_in_use * sizeof(page::Fingerprint));
   return staged.guest(owner, pages);
 }
 
@@ -79,7 +81,7 @@ DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
       disk_(disk),
       log_(session->staging_log()),
       staged_(session->store().staged()),
-      guest_(admit(staged_, disk, owner_of(guest), pages)),
+      guest_(admit(staged_, disk, guest, pages)),
       sink_(std::make_unique<HashSink>(*session, guest_)),
       receiver_(session, *sink_, transfer::Keeping::kStaged, std::move(source),
                 "guest=" + guest.guest()) {}

@@ -30,6 +30,9 @@ Task<StagePass> SourcePass::run(std::shared_ptr<guest::LocalGuest> local_guest) 
   if (error) result.set_reason(Error(error->kind(), "{:.300}", error->what()).what());
   if (result.outcome() == StagePass::FAILED)
     spdlog::warn("staging: {}: guest={} drain={}", error->what(), order_.guest(), order_.gang());
+  proto::PageCounts of_files;
+  if (files_) files_->add_to(of_files);
+  *result.mutable_pages() = of_files;
   if (!sender_) co_return result;
 
   if (error) {
@@ -38,6 +41,9 @@ Task<StagePass> SourcePass::run(std::shared_ptr<guest::LocalGuest> local_guest) 
   }
   co_await sender_->finish();
   proto::PageCounts& counts = *result.mutable_pages() = sender_->counts();
+  counts.set_wire_bytes(counts.wire_bytes() + of_files.wire_bytes());
+  counts.set_disk_bytes(of_files.disk_bytes());
+  counts.set_disk_bytes_resent(of_files.disk_bytes_resent());
   counts.set_zero(source_->table().size() - source_->count_nonzero());
   result.set_staged_pages(error ? counts.crossed() - counts.lost_in_flight() +
                                       counts.found_on_host() + counts.found_in_rack()
@@ -70,6 +76,9 @@ Task<> SourcePass::stage(std::shared_ptr<guest::LocalGuest> local_guest) {
     throw Error(Error::kConflict, "it has changed since the staging was planned");
   if (host_.sent_log.memory_of_stagings() > max_log_bytes_)
     throw Error(Error::kNoRoom, "{}: {}", host_.member.name(), dedup::kNoMemoryToStage);
+  // The pages are worth staging even if the files find no place.
+  const std::optional<Error> refusal = co_await try_await(stage_files(access));
+  if (refusal && refusal->kind() != Error::kNoRoom) throw Error(*refusal);
 
   auto source = co_await compute().run([&] { return std::make_unique<StillPages>(local_guest); });
   const std::function<bool()> is_wanted = [this] { return !is_stopped_; };
@@ -78,6 +87,20 @@ Task<> SourcePass::stage(std::shared_ptr<guest::LocalGuest> local_guest) {
   co_await stopping_.until(std::not_fn(is_wanted), watched);
   co_await connect(access, std::move(source));
   co_await with_periodic(send(), [this] { return tell_progress(); });
+  if (refusal) throw Error(*refusal);
+}
+
+Task<> SourcePass::stage_files(const proto::StagingAccess& access) {
+  if (disks_ == nullptr || order_.uuid().empty()) co_return;
+  const auto found = co_await disks_->libvirt.run(
+      [&](guest::DomainHost& domains) { return domains.describe(order_.uuid()); });
+  if (!found || found->definition.libvirt().local_files().empty()) co_return;
+  proto::MoveOrder order = order_;
+  order.set_destination(access.destination().name());
+  order.set_destination_rack(access.destination().rack());
+  order.set_destination_address(access.destination().address());
+  files_.emplace(*disks_, order, found->definition, [this] { check_not_stopped(); });
+  co_await with_periodic(files_->stage(), [this] { return tell_progress(); });
 }
 
 Task<> SourcePass::connect(const proto::StagingAccess& access, std::unique_ptr<StillPages> source) {
@@ -112,10 +135,12 @@ Task<> SourcePass::send() {
 Task<Duration> SourcePass::tell_progress() {
   proto::MoveProgress progress;
   progress.set_id(order_.id());
-  progress.set_share_left(1.0F * source_->stale().count() /
-                          std::max<size_t>(source_->count_nonzero(), 1));
+  progress.set_share_left(source_ == nullptr ? 1
+                                             : 1.0F * source_->stale().count() /
+                                                   std::max<size_t>(source_->count_nonzero(), 1));
   progress.set_bulk_done(has_offered_all_);
-  progress.set_uplink_wait_seconds(to_seconds(pacer_->waited()));
+  if (pacer_) progress.set_uplink_wait_seconds(to_seconds(pacer_->waited()));
+  if (files_) files_->add_to(progress);
   host_.member.tell_progress(progress);
   co_return kProgressInterval;
 }

@@ -10,8 +10,8 @@ using net::Allow;
 using net::Call;
 
 Stagings::Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup,
-                   LocalGuests& guests)
-    : host_(host), vault_(vault), dedup_(dedup), guests_(guests) {
+                   LocalGuests& guests, DiskParts* disks)
+    : host_(host), vault_(vault), dedup_(dedup), guests_(guests), disks_(disks) {
   net::Router& router = host.member.network().router();
   router.on<proto::StopStaging>(Allow::kOwnRack,
                                 [this](auto& request, Call& call) -> Task<proto::Done> {
@@ -33,8 +33,8 @@ Stagings::Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup,
 
 Task<proto::MoveEnded> Stagings::send(proto::MoveOrder order, net::ConnectionPtr leader) {
   stop_passes_over(order.guest());
-  const auto pass =
-      std::make_shared<SourcePass>(host_, order, dedup_.staging_disk().limits().memory_bytes);
+  const auto pass = std::make_shared<SourcePass>(host_, disks_, order,
+                                                 dedup_.staging_disk().limits().memory_bytes);
   const auto entry = passes_.insert(passes_.end(), pass);
   const auto is_same_guest = [&](const auto& other) {
     return other->order().guest() == order.guest();
@@ -77,9 +77,11 @@ Task<proto::Done> Stagings::receive(proto::BeginStage request, net::ConnectionPt
       (co_await member.ledger().check_staging(request.gang(), request.guest())).guest();
   if (guest.source() != source->peer().name || guest.destination() != member.name())
     throw Error(Error::kDenied, "the ledger has no such staging from {}", source->peer().name);
-  if (uint64_t{request.pages()} * kPageSize > guest.memory_bytes() + kDeviceMemory)
+  // A domain may have unplugged memory besides, which costs nothing here.
+  if (guest.uuid().empty() &&
+      uint64_t{request.pages()} * kPageSize > guest.memory_bytes() + kDeviceMemory)
     throw Error(Error::kInvalid, "it has grown since the staging was planned");
-  const auto session = co_await dedup_.session(request.gang());
+  const auto session = co_await dedup_.session(request.gang(), guest.dedup_domain());
   co_await replication::unlock(vault_, member.ledger(), request.gang());
   session->writer();  // for the records of what crosses
   co_await session->logs_loaded();

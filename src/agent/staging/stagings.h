@@ -17,7 +17,8 @@ namespace gangway::agent {
 // Runs this host's end of each pass. It lives as long as the loop runs. Loop only.
 class Stagings {
  public:
-  Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup, LocalGuests& guests);
+  Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup, LocalGuests& guests,
+           DiskParts* disks);
 
   // The pass stops if `leader` closes.
   Task<proto::MoveEnded> send(proto::MoveOrder order, net::ConnectionPtr leader);
@@ -31,6 +32,7 @@ class Stagings {
   vault::Vault& vault_;
   dedup::Service& dedup_;
   LocalGuests& guests_;
+  DiskParts* const disks_;                         // null on a host without libvirt
   std::list<std::shared_ptr<SourcePass>> passes_;  // as they were ordered
   CondVar pass_ended_;
   std::map<std::string, net::ConnectionPtr> sources_;  // of the passes to this host, by guest

@@ -12,24 +12,23 @@ StillPages::StillPages(std::shared_ptr<guest::LocalGuest> local_guest)
 
 Task<> StillPages::look(std::function<bool()> is_wanted) {
   constexpr size_t kPagesInStep = 32 * kMiB / kPageSize;
-  const auto range_from = [&](size_t begin, size_t most) {
-    return guest::PageRange{PageNumber(begin), PageNumber(std::min(begin + most, table_.size()))};
-  };
-  for (size_t first = 0; first < table_.size() && is_wanted(); first += kPagesInStep) {
-    const guest::PageRange step = range_from(first, kPagesInStep);
+  const auto used = co_await guest::UsedMemory::find(guest_->memory(), table_, compute());
+  for (size_t first = 0; first < used.pages() && is_wanted(); first += kPagesInStep) {
+    std::vector<PageNumber> step(std::min(kPagesInStep, used.pages() - first));
+    for (size_t i = 0; i < step.size(); ++i) step[i] = used.page(first + i);
     co_await compute().run([&] {
       guest::ReadBuffer copies;
-      for (size_t at = step.begin; at < step.end; at += kPagesInRead) {
-        const std::vector<PageNumber> pages = numbers_in(range_from(at, kPagesInRead));
+      for (size_t at = 0; at < step.size(); at += kPagesInRead) {
+        const auto pages = std::span(step).subspan(at, std::min(kPagesInRead, step.size() - at));
         read(pages, copies);
         for (size_t i = 0; i < pages.size(); ++i)
           first_tags_[pages[i]] = page::tag_of(page::page_at(copies, i).data()).low;
       }
     });
-    for (PageNumber page = step.begin; page < step.end; ++page) {
+    for (const PageNumber page : step) {
       if (first_tags_[page] == 0) continue;
       ++nonzero_;
-      stale_[page] = !guest_->tracker().is_hot(page);
+      stale_.set(page, !guest_->tracker().is_hot(page));
       changed_ += !stale_[page];
     }
   }

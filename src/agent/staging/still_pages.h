@@ -32,7 +32,7 @@ class StillPages : public transfer::PageSource {
 
  private:
   const std::shared_ptr<guest::LocalGuest> guest_;
-  std::vector<uint64_t> first_tags_;  // their low halves
+  page::LazyArray<uint64_t> first_tags_;  // their low halves
   page::DigestTable table_;
   page::PageSet stale_;  // those that await the second look
   size_t nonzero_ = 0;

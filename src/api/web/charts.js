@@ -63,7 +63,7 @@ export function drawPauses(drain, moves) {
 // A waterfall from the guests' memory down to what crossed the core.
 export function drawSavings(savings) {
   const again = savings.rewritten_bytes + savings.retried_bytes;
-  const whole = savings.memory_bytes + again;
+  const whole = savings.memory_bytes + again + savings.open_bytes;
   const row = (label, tone, from, size, sign = '') => {
     const bar = element('i', tone);
     bar.style.marginLeft = share(Math.max(0, from), whole);
@@ -75,6 +75,8 @@ export function drawSavings(savings) {
   byId('savings').replaceChildren(
       ...row('Memory moved', 'idle', 0, savings.memory_bytes),
       ...row('Rewritten or retried', 'idle', savings.memory_bytes, again, '+'),
+      ...(savings.open_bytes > 0 ?
+          row('Open moves', 'idle', savings.memory_bytes + again, savings.open_bytes, '+') : []),
       ...saved('Zero pages', savings.zero_bytes),
       ...saved('Already on the host', savings.host_bytes),
       ...saved('Already in the rack', savings.rack_bytes),

@@ -1,5 +1,6 @@
-// The open rolls or else the latest, the guests that need attention, and the events.
-import {byId, count, element} from './parts.js';
+// The open rolls or else the latest, the moving and slowed guests, those that need attention, the
+// cordons and the events.
+import {byId, bytes, count, element, percent, time} from './parts.js';
 
 const STEPS = {RUNNING: 'running the command', BOOTING: 'waiting for its hosts'};
 
@@ -30,10 +31,39 @@ export function drawRoll(rolls) {
       `${rack.name}: ${STEPS[rack.step] ?? rack.step.toLowerCase()}`)));
 }
 
+function gauge(part, tone, text) {
+  const filled = element('i', '');
+  filled.style.width = percent(part);
+  return element('span', `gauge ${tone}`, element('span', '', filled), text);
+}
+
+export function drawMoving(drain) {
+  drawRows('moving', (drain?.moving ?? []).map(move => [
+    move.guest, move.tenant, move.source, move.destination, time(move.seconds),
+    gauge(move.share_sent, 'entering', percent(move.share_sent)), `${bytes(move.write_bytes_per_second)}/s`,
+    move.throttle > 0 ? gauge(move.throttle, 'bad', `slowed by ${percent(move.throttle)}`) : 'none',
+  ]));
+}
+
+export function drawSlowed(guests) {
+  const clock = unix_ms => unix_ms ? new Date(unix_ms).toLocaleString() : '';
+  drawRows('slowed', guests.map(guest => [
+    guest.guest, guest.tenant, clock(guest.from_unix_ms), clock(guest.until_unix_ms),
+    guest.from_unix_ms ? time(guest.seconds) : '', percent(guest.throttle), percent(guest.slowdown), guest.reason,
+  ]));
+}
+
+export function drawCordons(status) {
+  const own = [...status.racks.flatMap(rack => rack.holds),
+    ...status.hosts.flatMap(host => host.holds.filter(hold => hold.place === host.name))];
+  drawRows('cordons', own.map(hold => [hold.place, hold.holder || 'an administrator', hold.roll, hold.reason]));
+}
+
 export function drawStayed(drain) {
   const rows = (guests, what) => guests.map(guest => [guest.guest, guest.source, what, guest.reason]);
   drawRows('stayed', !drain ? [] : [
     ...rows(drain.lost.filter(guest => !guest.destination), 'down'),
+    ...rows(drain.unknown, 'unknown'),
     ...rows(drain.stranded, 'stranded'),
     ...rows(drain.refusals, 'stayed'),
     ...rows(drain.gone, 'gone'),

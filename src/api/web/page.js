@@ -1,8 +1,8 @@
 // Asks the API about once a second, and draws what it says. The page changes nothing.
 import {drawPauses, drawSavings, drawUplinks} from './charts.js';
-import {drawEvents, drawRoll, drawStayed} from './lists.js';
+import {drawCordons, drawEvents, drawMoving, drawRoll, drawSlowed, drawStayed} from './lists.js';
 import {drawMap} from './map.js';
-import {byId, bytes, count, element, rate, share, time} from './parts.js';
+import {byId, bytes, count, element, percent, rate, share, time} from './parts.js';
 
 const MOST_ROWS = 200;
 const MOST_SLOW_HOSTS = 5;
@@ -48,8 +48,8 @@ function drawHealth(status) {
       ...status.hosts.filter(host => host.slow).slice(0, MOST_SLOW_HOSTS).map(
           host => element('li', 'leaving', `${host.name}: slow ${host.slow}`)),
       item(!down, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
-      item(short === 0, short === 0 ? `${count(status.images.images)} images saved` :
-                                      `${count(short)} images short of copies`));
+      ...(short === 0 && status.images.images ? [item(true, `${count(status.images.images)} images saved`)] : []),
+      ...warning(short, 'images short of copies'));
 }
 
 function drawChoice(drains, chosen) {
@@ -70,7 +70,8 @@ function drawVerdict(drain) {
     return;
   }
   if (finished && drain.kind !== 'EMPTY_PLACES') {
-    const arrived = drain.result === 'DRAINED' && drain.gone.length + drain.moves.lost === 0;
+    const arrived = drain.result === 'DRAINED' &&
+        drain.gone.length + drain.moves.lost + drain.moves.unknown === 0;
     verdict.className = arrived ? 'idle' : 'bad';
     verdict.textContent = arrived ? 'All have arrived' : 'Not all have arrived';
     return;
@@ -97,6 +98,7 @@ function drawSummary(drain) {
   byId('title').textContent = `${TASKS[drain.kind] ?? (finished ? 'Drain of' : 'Draining')} ${drain.places.join(', ')}`;
   byId('subtitle').textContent = `${drain.id}, started by ${drain.started_by} on ` +
       `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}` +
+      ('max_slowdown' in drain ? ` and slowdown up to ${percent(drain.max_slowdown)}` : '') +
       (drain.reason ? `. Reason: ${drain.reason}` : '') + (drain.misses_deadline ? '. It MISSES its deadline' : '') +
       (slow.length ? `. Slow hosts: ${slow.join(', ')}` : '');
 
@@ -116,14 +118,17 @@ function drawSummary(drain) {
   } : {
     'Guests moved': `${count(moves.committed)} of ${count(moves.guests)}`,
     'Moving': count(moves.moving),
+    ...(moves.throttled > 0 && {'Throttled': count(moves.throttled)}),
     'Time': time(drain.elapsed_seconds),
-    'Crossed the core': `${bytes(savings.wire_bytes)} for ${bytes(savings.memory_bytes)}`,
+    'Crossed the core': savings.open_bytes > 0 ? `${bytes(savings.wire_bytes)} so far` :
+        `${bytes(savings.wire_bytes)} for ${bytes(savings.memory_bytes)}`,
     ...(staged && {'Staged before': bytes(staged.pages.wire_bytes)}),
     'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
+    ...(drain.worst_slowdown > 0 && {'Worst slowdown': percent(drain.worst_slowdown)}),
     'Redirected': count(moves.redirected),
     'Aborts': count(moves.aborted),
     'Pages resent': (drain.uncounted_racks.length ? 'at least ' : '') + count(drain.resent),
-    'Restarts': count(moves.restored + moves.rebooted),
+    ...(moves.restored + moves.rebooted > 0 && {'Restarts': count(moves.restored + moves.rebooted)}),
   };
   byId('figures').replaceChildren(...Object.entries(figures).map(([name, value]) =>
     element('div', '', element('dt', '', name), element('dd', '', value))));
@@ -138,9 +143,10 @@ function rowsOf({drain, moves}) {
     ...drain.stragglers.map(guest => unmoved(guest, guest.destination ? 'moving' : 'waiting')),
     ...[...moves].reverse().map(({stats, ...move}) => [
       move.guest, move.source, move.destination, move.outcome.toLowerCase(),
-      time((move.decided_unix_ms - move.opened_unix_ms) / 1000), bytes(stats.pages.wire_bytes),
+      time((move.decided_unix_ms - move.opened_unix_ms) / 1000),
+      bytes((stats?.pages ?? move.received)?.wire_bytes ?? 0),
       move.known_pause_us > 0 ? time(move.known_pause_us / 1e6) : '',
-      move.reason || stats.throttle_reason,
+      move.reason || (stats?.throttle_reason ?? ''),
     ]),
   ];
 }
@@ -174,6 +180,8 @@ async function refresh() {
   drawMap(status, chosen && isStaging(chosen) ? undefined : chosen);
   drawRoll(rolls);
   drawStayed(chosen);
+  drawMoving(chosen);
+  drawCordons(status);
   drawEvents(events);
   if (!chosen) {
     byId('title').textContent = 'No drain yet';
@@ -186,6 +194,7 @@ async function refresh() {
   [report, history] = await Promise.all(
       [get(`/v1/drains/${chosen.id}/report`), get(`/v1/drains/${chosen.id}/history`)]);
   drawSummary(report.drain);
+  drawSlowed(report.slowed);
   drawUplinks(report.drain, history);
   drawSavings(report.drain.savings);
   drawPauses(report.drain, report.moves);

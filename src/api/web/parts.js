@@ -26,6 +26,7 @@ export const bytes = value => decimal(value, 'B');
 export const rate = value => decimal(value, 'bps');
 export const count = value => value.toLocaleString('en');
 export const share = (part, whole) => `${whole > 0 ? 100 * part / whole : 0}%`;
+export const percent = ratio => `${Math.round(100 * ratio)}%`;
 
 export function time(seconds) {
   if (seconds > 0 && seconds < 1) return `${Math.round(1000 * seconds)} ms`;

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "ca/authority.h"
+#include "ca/revoked_names.h"
 #include "cli/command.h"
 
 namespace gangway::cli {
@@ -16,8 +17,10 @@ struct Options {
   std::string role;
   std::string rack;
   std::vector<std::string> names;
+  std::optional<std::string> request;
   int days = Authority::kDefaultDays;
   bool superseded = false;
+  bool readmit = false;
 };
 
 const std::map<std::string, Role> kRoles = {{"host", Role::kHost},
@@ -39,6 +42,9 @@ void issue(const Invocation& invocation, const Options& options) {
   if ((role == Role::kHost) == options.rack.empty()) {
     throw Error(Error::kInvalid, "--rack is needed with --role host, and only with that");
   }
+  if (options.request && options.names.size() > 1) {
+    throw Error(Error::kInvalid, "--request has one holder's key, so give one name with it");
+  }
   const Authority authority(options.directory);
   std::vector<std::pair<std::string, std::vector<std::string>>> holders;
   for (const std::string& argument : options.names) {
@@ -49,12 +55,21 @@ void issue(const Invocation& invocation, const Options& options) {
       throw Error(Error::kInvalid, "etcd needs a control host's address: write {}=IP", name);
     }
     Authority::check({name, role, options.rack}, addresses);
+    // Anybody can make a request, and so can a host that has been taken over.
+    if (options.request && !options.readmit && ca::is_revoked(options.directory, {name, role})) {
+      throw Error(Error::kConflict,
+                  "{0} is revoked; to admit it again, have it make a new key and add --readmit, or "
+                  "give the Ansible role -e gangway_readmit={0}",
+                  name);
+    }
     holders.emplace_back(name, addresses);
   }
   Json issued = Json::array();
   for (const auto& [name, addresses] : holders) {
-    const auto files = authority.issue({name, role, options.rack}, addresses, options.days);
-    issued.push_back({{"name", name}, {"certificate", files.certificate}, {"key", files.key}});
+    const auto files =
+        authority.issue({name, role, options.rack}, addresses, options.days, options.request);
+    issued.push_back({{"name", name}, {"certificate", files.certificate}});
+    if (!options.request) issued.back()["key"] = files.key;
   }
   invocation.show(issued, fmt::format("Issued {} in {}, for {} days.", issued.size(),
                                       options.directory, options.days));
@@ -97,6 +112,12 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
       ->required()
       ->check(CLI::IsMember(kRoles));
   command->add_option("--rack", options->rack, "The hosts' rack");
+  command
+      ->add_option("--request", options->request,
+                   "Certify the key of this signing request (CSR), and make no key")
+      ->type_name("FILE");
+  command->add_flag("--readmit", options->readmit, "Sign the request even if NAME is revoked")
+      ->needs("--request");
   command->add_option("--days", options->days, "How many days they are valid")
       ->capture_default_str()
       ->check(CLI::Range(1, 7300));
@@ -104,6 +125,7 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
       "To rotate a certificate, issue it again and copy both files over the old ones.\n\n"
       "Examples:\n"
       "  gangway certs issue pki --role host --rack r01 r01-h01 r01-h02\n"
+      "  gangway certs issue pki --role host --rack r01 --request h03.csr r01-h03\n"
       "  gangway certs issue pki --role control control-1=10.0.0.1\n"
       "  gangway certs issue pki --role admin alice");
 

@@ -46,7 +46,7 @@ std::string describe(const api::Checkup& checkup) {
     Columns details;
     if (!finding.hosts().empty()) details.add({"hosts", some_of(finding.hosts())});
     if (!finding.guests().empty()) details.add({"guests", some_of(finding.guests())});
-    details.add({"to mend", finding.remedy()});
+    details.add({"to fix", finding.remedy()});
     text += fmt::format("\n{} ({}): {}\n{}", is_problem ? "PROBLEM" : "Warning", finding.topic(),
                         finding.text(), details.text("  "));
   }
@@ -162,13 +162,13 @@ void add_doctor_command(CLI::App& app, Invocation& invocation) {
   auto* trial = command->add_flag(
       "--trial", options->trial,
       "Move a small test domain between two hosts and back, and compare every byte");
-  add_value(command, "--max-pause", "TIME", options->max_pause,
-            "That of the dry runs (default: 300ms)")
-      ->excludes(trial);
+  auto* pause = add_value(command, "--max-pause", "TIME", options->max_pause,
+                          "The longest downtime to assume in the dry runs (default: 300ms)")
+                    ->excludes(trial);
   command
       ->add_flag("--allow", options->allow,
                  "Print only the entries of guests.allow that all active domains need")
-      ->excludes(trial);
+      ->excludes(trial, pause);
   command->footer(
       "Exit status: 0 a drain would work, or the trial passed; 1 error; 2 bad input;\n"
       "3 there is a problem, or the trial failed.\n\n"

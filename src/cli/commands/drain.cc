@@ -4,6 +4,7 @@
 #include "cli/drain_run.h"
 #include "cli/drain_text.h"
 #include "cli/staging_text.h"
+#include "cli/text.h"
 #include "cli/watch.h"
 
 namespace gangway::cli {
@@ -12,20 +13,19 @@ namespace {
 using proto::DrainRecord;
 
 struct Options : DrainOptions {
-  std::vector<std::string> places;
-  std::vector<std::string> to;
+  PlaceOptions places;
   // This lets shut-off domains be started while their hosts are off. It is off because hosts
   // usually come back, and nothing returns the definitions. Turn it on if hosts stay off for long.
   // See journal/shut-off-domains.md.
   bool move_definitions = false;
   std::string id;
   std::vector<std::string> words;  // of set-cap and its like: [DRAIN] VALUE
+  std::vector<std::string> guests;
 };
 
 void start(Invocation& invocation, const Options& options) {
   api::DrainRequest request = request_for(options);
-  request.mutable_places()->Add(options.places.begin(), options.places.end());
-  request.mutable_to()->Add(options.to.begin(), options.to.end());
+  options.places.fill(*request.mutable_places(), *request.mutable_to());
   request.set_move_definitions(options.move_definitions);
   run_drain(invocation, request, options);
 }
@@ -127,6 +127,16 @@ void set_cpu(Invocation& invocation, Options options) {
   update_drain(api::UpdateDrain::SET_CPU)(invocation, options);
 }
 
+void move_first(Invocation& invocation, const Options& options) {
+  api::VmNames request;
+  request.mutable_names()->Add(options.guests.begin(), options.guests.end());
+  const auto list = invocation.client().call<api::DrainList>("POST /v1/drains/move-first", request);
+  std::string text;
+  for (const api::Drain& drain : list.drains())
+    text += fmt::format("Drain {} moves these first: {}.\n", drain.id(), joined(drain.first()));
+  invocation.show(to_json(list)["drains"], text);
+}
+
 void list(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::DrainList>("GET /v1/drains");
   invocation.show(to_json(list)["drains"], describe_drains(list));
@@ -145,15 +155,17 @@ void report(Invocation& invocation, const Options& options) {
 }
 
 void add_start_options(CLI::App* command, Options* options) {
-  add_place_options(command, options->places, options->to);
+  options->places.add_to(command);
   add_drain_options(command, *options);
   command->add_flag("--move-definitions", options->move_definitions,
                     "Also move the definitions of domains that are shut off");
   command->footer(
-      "The racks and hosts stay cordoned until `gangway uncordon`. Ctrl-C leaves the\n"
-      "drain running, and repeating the command attaches to it again.\n\n"
+      "The racks and hosts get no new guests until you run `gangway uncordon`.\n"
+      "Ctrl-C leaves the drain running. Repeat the command to watch it again.\n"
+      "To change the limits of a running drain, use `gangway drains set-cap`,\n"
+      "`set-max-pause` or `set-cpu`.\n\n"
       "Exit status: 0 safe to switch off, 1 error, 2 bad input, 3 not safe, or a guest\n"
-      "was left behind or is down.\n\n"
+      "was left behind, is down, or is on a host that no longer answers.\n\n"
       "Examples:\n"
       "  gangway drain r07 r08 --dry-run --deadline 20m\n"
       "  gangway drain r07 r08 --cap 25Gbps --report drain.json");
@@ -164,7 +176,7 @@ void add_start_options(CLI::App* command, Options* options) {
 void add_drain_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  add_start_options(add(app, "drain", "Move every guest out of racks or hosts", start),
+  add_start_options(add(app, "drain", "Live-migrate every guest out of racks or hosts", start),
                     options.get());
 
   CLI::App& drains = add_family(app, "drains", "Watch and control drains and stagings");
@@ -182,18 +194,25 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
       ->footer(statuses)
       ->add_option("--report", options->report, "Write the report here, as JSON")
       ->type_name("FILE");
-  add_for_drain("report", "Show every move, pause, abort, resend and restart of a drain", report)
+  add_for_drain("report", "Show a drain's moves, pauses, throttles and savings", report)
       ->footer(statuses);
   add_for_drain("pause", "Abort the open moves, and start no more for now",
                 update_drain(api::UpdateDrain::PAUSE));
   add_for_drain("resume", "Continue a paused drain", update_drain(api::UpdateDrain::RESUME));
   add_for_drain("cancel", "End a drain, leaving every guest running where it is",
                 update_drain(api::UpdateDrain::CANCEL));
-  add(drains, "set-cap", "Change a drain's cap", set_cap)
+  CLI::App* command =
+      add(drains, "move-first", "Move these guests before the others that are queued", move_first);
+  command->add_option("NAME", options->guests, "Guests of an open drain, the most urgent first")
+      ->required();
+  command->footer(
+      "They go ahead of every group's priority, and of the guests of an earlier move-first.\nMoves "
+      "that are open go on.");
+  add(drains, "set-cap", "Change a drain's bandwidth limit", set_cap)
       ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
       ->expected(1, 2)
       ->required();
-  add(drains, "set-max-pause", "Allow longer pauses, from each guest's next attempt on",
+  add(drains, "set-max-pause", "Allow more downtime, from each guest's next attempt on",
       set_max_pause)
       ->add_option("TIME", options->words, "Such as 2s; after DRAIN, if several are open")
       ->expected(1, 2)

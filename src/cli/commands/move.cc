@@ -25,9 +25,11 @@ void set_cordon(Invocation& invocation, const Options& options, bool cordoned) {
   request.mutable_places()->Add(options.names.begin(), options.names.end());
   request.set_cordoned(cordoned);
   request.set_force(options.is_forced);
+  request.set_reason(options.reason);
   const auto reply = invocation.client().call<api::CordonResult>("POST /v1/cordons", request);
   Json result = to_json(request);
   result.erase("force");
+  if (options.reason.empty()) result.erase("reason");
   result.update(to_json(reply));
   std::string words =
       fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned", joined(options.names));
@@ -70,9 +72,10 @@ void add_move_commands(CLI::App& app, Invocation& invocation) {
       "nothing.\n\n"
       "Exit status: 0 all are there, 1 error, 2 bad input, 3 some are not.");
 
-  add(app, "cordon", "Place no more guests in racks or on hosts", cordon)
-      ->add_option("PLACE", options->names, "Racks or hosts")
-      ->required();
+  command = add(app, "cordon", "Place no more guests in racks or on hosts", cordon);
+  command->add_option("PLACE", options->names, "Racks or hosts")->required();
+  add_value(command, "--reason", "TEXT", options->reason,
+            "Such as a ticket, for the lists of racks and hosts, and the events");
   command = add(app, "uncordon", "Let racks or hosts take guests again", uncordon);
   command->add_option("PLACE", options->names, "Racks or hosts")->required();
   command->add_flag("--return", options->brings_back,

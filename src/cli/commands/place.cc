@@ -2,7 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/names.h"
-#include "cli/command.h"
+#include "cli/drain_run.h"
 #include "cli/text.h"
 
 namespace gangway::cli {
@@ -16,6 +16,8 @@ struct Options {
   std::optional<bool> separate_hosts, separate_racks, shut_down;
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
+  std::optional<std::string> max_slowdown;
+  std::optional<std::string> priority;
 };
 
 void set_rack_cap(Invocation& invocation, const Options& options) {
@@ -33,9 +35,10 @@ void confirm_off(Invocation& invocation, const Options& options) {
   request.set_stays_off(options.stays_off);
   invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off", request,
                                        {.reply = 75s});
-  invocation.show(
-      {{"host", options.name}},
-      options.name + " counts as off. `gangway events` says what became of its guests.");
+  invocation.show({{"host", options.name}},
+                  fmt::format("{0} counts as off. `gangway events` says what became of its guests, "
+                              "and `gangway vm list --state stopped` lists those that are down.",
+                              options.name));
 }
 
 void forget_host(Invocation& invocation, const Options& options) {
@@ -51,9 +54,28 @@ void forget_host(Invocation& invocation, const Options& options) {
   invocation.show({{"host", options.name}}, options.name + " is forgotten.");
 }
 
+// "ada: new PDU; bob (with r07)"
+std::string describe_holds(const auto& place) {
+  std::vector<std::string> holds;
+  for (const api::CordonHold& hold : place.holds()) {
+    std::string& text =
+        holds.emplace_back(hold.holder().empty() ? "an administrator" : hold.holder());
+    if (hold.place() != place.name()) text += fmt::format(" (with {})", hold.place());
+    if (!hold.reason().empty()) text += ": " + hold.reason();
+  }
+  return joined(holds, "; ");
+}
+
+const char* heading_of_holds(const auto& places) {
+  return std::ranges::any_of(places, [](auto& each) { return !each.holds().empty(); })
+             ? "CORDONED BY"
+             : "";
+}
+
 void list_racks(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status?confirmed=true");
-  Columns columns({"RACK", "STATE", "LEADER", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
+  Columns columns({"RACK", "STATE", "LEADER", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN",
+                   heading_of_holds(status.racks())});
   for (const api::RackStatus& rack : status.racks()) {
     const uint64_t cap = rack.own_cap_bits_per_second();
     columns.add({rack.name(),
@@ -62,41 +84,45 @@ void list_racks(Invocation& invocation, const Options&) {
                  rack.leader(), fmt::format("{}/{}", rack.live_hosts(), rack.hosts()),
                  std::to_string(rack.guests()), cap > 0 ? format_bit_rate(cap) : "none",
                  format_bit_rate(rack.uplink().out_bits_per_second()),
-                 format_bit_rate(rack.uplink().in_bits_per_second())});
+                 format_bit_rate(rack.uplink().in_bits_per_second()), describe_holds(rack)});
   }
   invocation.show(to_json(status)["racks"], columns.text());
 }
 
 void list_hosts(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status?confirmed=true");
-  Columns columns(
-      {"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS", "VERSION"});
+  Columns columns({"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS",
+                   "VERSION", heading_of_holds(status.hosts())});
   for (const api::HostStatus& host : status.hosts()) {
     columns.add(
         {host.name(), host.rack(),
          fmt::format("{}{}{}", host.live() ? "live" : "silent", host.cordoned() ? ",cordoned" : "",
                      host.slow().empty() ? "" : ",slow-" + host.slow()),
-         host.guests_unknown() ? "?" : std::to_string(host.guests()),
+         (host.guests_unknown() ? "?" : std::to_string(host.guests())) +
+             (host.guests_down() > 0 ? fmt::format(" (+{} down)", host.guests_down()) : ""),
          format_bytes(host.memory_bytes()), percent(host.used_bytes(), host.memory_bytes()),
          host.disk_failed() ? "FAILED"
          : host.live()      ? format_bytes(host.disk_free_bytes())
                             : "-",
          host.address(),
          (host.version().empty() ? "earlier" : host.version()) +
-             (host.version_mismatch() ? " (MISMATCH)" : "")});
+             (host.version_mismatch() ? " (MISMATCH)" : ""),
+         describe_holds(host)});
   }
   invocation.show(to_json(status)["hosts"], columns.text());
 }
 
 std::string describe(const api::GroupList& list) {
-  Columns columns(
-      {"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE", "SEPARATE RACKS", "IF STUCK"});
+  Columns columns({"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE", "SEPARATE RACKS",
+                   "IF STUCK", "MAX SLOWDOWN", "PRIORITY"});
   for (const proto::GroupRecord& group : list.groups()) {
     columns.add(
         {group.name(), group.separate_hosts() ? "yes" : "no",
          group.max_moving() > 0 ? std::to_string(group.max_moving()) : "any",
          group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's",
-         group.separate_racks() ? "yes" : "no", group.shut_down() ? "shut down" : "stay"});
+         group.separate_racks() ? "yes" : "no", group.shut_down() ? "shut down" : "stay",
+         group.has_max_slowdown() ? exact_percent(group.max_slowdown()) : "the drain's",
+         std::to_string(group.priority())});
   }
   return columns.text();
 }
@@ -129,6 +155,20 @@ void set_group(Invocation& invocation, const Options& options) {
     request.set_max_pause_us(
         limit_from(*text, [&] { return to_microseconds(parse_duration(*text)); }));
   }
+  if (options.max_slowdown == "none") {
+    request.set_inherit_max_slowdown(true);
+  } else if (options.max_slowdown) {
+    request.set_max_slowdown(parse_slowdown(*options.max_slowdown));
+  }
+  if (const auto& text = options.priority) {
+    int32_t priority = 0;
+    if (!absl::SimpleAtoi(*text, &priority))
+      throw Error(
+          Error::kInvalid,
+          "\"{}\" is not a priority: give a whole number of up to nine digits, such as 10 or -1",
+          *text);
+    request.set_priority(priority);
+  }
   if (request.ByteSizeLong() == 0) {
     throw Error(Error::kInvalid, "name a rule to change; `gangway group set --help` lists them");
   }
@@ -149,7 +189,8 @@ void delete_group(Invocation& invocation, const Options& options) {
 void add_place_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  CLI::App& rack = add_family(app, "rack", "List racks, and give them caps of their own");
+  CLI::App& rack =
+      add_family(app, "rack", "List racks, and give them bandwidth limits of their own");
   add(rack, "list", "List the racks", list_racks);
   CLI::App* command = add(rack, "set-cap", "Limit all migration on a rack's uplink", set_rack_cap);
   command->add_option("RACK", options->name, "The rack")->required();
@@ -161,15 +202,14 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command = add(host, "confirm-off", "Confirm that an unreachable host has no power", confirm_off);
   command->add_option("HOST", options->name, "The host")->required();
   command->add_flag("--stays-off", options->stays_off,
-                    "Nobody will switch it on, so its rack can be safe without its answer");
+                    "Nobody will switch it on, so a drain may call its rack safe to switch off");
   command->footer(
-      "Its emulated guests are then started elsewhere, and a domain that was arriving there "
-      "returns\n"
-      "to its source, shut off, if every other libvirt host answers. Its other domains stay down.\n"
-      "If the host is only cut off, guests can run in two places: look at its power, not at its\n"
-      "network.\n\n"
-      "A fencing script runs this after it has cut the power, and before it restores it. It asks\n"
-      "nothing, is safe to repeat, and exits with 0 once that boot of the host counts as ended.");
+      "Check its power first. If it has only lost its network, its guests still run, and starting\n"
+      "them elsewhere corrupts their disks.\n\n"
+      "Gangway restarts none of its domains. `gangway vm list --state stopped` lists them, each\n"
+      "with its next step. See docs/dead-host.md.\n\n"
+      "A fencing script runs this after it has cut the power, and before it switches it on.\n"
+      "It asks no question, is safe to repeat, and exits with 1 if the host still answers.");
   command = add(host, "forget", "Forget a host that has left for good", forget_host);
   command->add_option("HOST", options->name, "The host")->required();
   command->add_flag("--has-left", options->has_left,
@@ -204,6 +244,10 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
             "Disruption budget: how many of its guests may move at once, or none for no limit");
   add_value(command, "--max-pause", "TIME", options->max_pause,
             "The longest downtime of its guests, instead of the drain's limit, or none");
+  add_value(command, "--max-slowdown", "PERCENT", options->max_slowdown,
+            "The most that its guests may be throttled, instead of the drain's limit, or none");
+  add_value(command, "--priority", "N", options->priority,
+            "Guests with a higher priority leave first (default: 0)");
   command->footer("Rules that are not named stay as they are.");
   add(group, "delete", "Remove a group's rules", delete_group)
       ->add_option("GROUP", options->name, "The group")

@@ -76,26 +76,6 @@ void dry_run(Invocation& invocation, const api::RollRequest& request, const Repo
   }
 }
 
-// Repeated just after 06:00, `--until 06:00` would let the roll go on through the working day.
-void check_window_is_new(Client& client, const api::RollRequest& request,
-                         const std::string& until) {
-  constexpr Duration kLongestNextWindow = 18h;
-  constexpr Duration kClocksDiffer = 10min;  // ours and the coordinator's
-  const Duration length = from_seconds(request.until_seconds());
-  if (!is_time_of_day(until) || length <= kLongestNextWindow) return;
-  const auto list = client.call<api::RollList>("GET /v1/rolls");
-  for (const Roll& roll : list.rolls()) {
-    if (!is_open(roll) || !std::ranges::equal(roll.request().racks(), request.racks()) ||
-        roll.until_unix_ms() == 0 || roll.until_unix_ms() > unix_ms() + kClocksDiffer / 1ms) {
-      continue;
-    }
-    throw Error(Error::kConflict,
-                "{} has just passed, and with it the window of roll {}; repeat the command in the "
-                "next window, or give a length, such as `--until {}h`",
-                until, roll.id(), length / 1h);
-  }
-}
-
 void start(Invocation& invocation, Options options) {
   const api::RollRequest request = roll_request_for(options);
   const ReportFile report(options.report);
@@ -105,7 +85,6 @@ void start(Invocation& invocation, Options options) {
                     "none, add --reboots=false.");
   }
   if (options.dry_run) return dry_run(invocation, request, report);
-  if (options.until) check_window_is_new(invocation.client(), request, *options.until);
   auto roll = invocation.client().call<Roll>("POST /v1/rolls", request);
   options.commands.quiet = invocation.json;
   const std::string until = options.until ? ", until " + local_time(roll.until_unix_ms()) : "";
@@ -154,10 +133,10 @@ void cancel(Invocation& invocation, const Options& options) {
 void add_start_options(CLI::App* command, Options& options) {
   command->add_option("RACK", options.racks, "The racks, in order")->required();
   add_value(command, "--run", "COMMAND", options.commands.run,
-            "Your work on a rack that is safe to switch off")
+            "Your maintenance, run once a rack is safe to switch off")
       ->required();
   add_value(command, "--check", "COMMAND", options.commands.check,
-            "Your test of a rack whose hosts are back");
+            "Your health check, run once the rack's hosts are back");
   add_value(command, "--at-once", "COUNT", options.at_once, "How many racks to take together")
       ->capture_default_str()
       ->check(CLI::Range(1, 10));
@@ -169,15 +148,16 @@ void add_start_options(CLI::App* command, Options& options) {
                     "Count a host as back only once it has rebooted (the default). Give "
                     "--reboots=false if your command reboots no host");
   add_value(command, "--no-reboot", "PLACE", options.no_reboot,
-            "This rack or host is not to go down, so await no reboot of it")
+            "Do not wait for this rack or host to reboot; you know that it will not")
       ->allow_extra_args(false);
   add_value(command, "--host-timeout", "TIME", options.host_timeout,
             "How long to wait for a rack's hosts")
       ->capture_default_str();
   add_value(command, "--ran", "RACK", options.ran,
-            "Go on: this rack's command was cut off or failed, but its work is done");
+            "To resume: skip this rack's failed or interrupted command, since its work is done");
   add_value(command, "--rerun", "RACK", options.rerun,
-            "Go on: this rack's command has ended, has left no reboot queued, and is to run again");
+            "To resume: run this rack's command again; you know that it has ended, and that no "
+            "reboot is queued");
   add_limit_options(command, options);
   auto* stage_cap =
       add_value(command, "--stage-cap", "RATE", options.stage_cap,
@@ -211,7 +191,7 @@ void add_roll_commands(CLI::App& app, Invocation& invocation) {
   }
   rolls.get_subcommand("cancel")->add_flag(
       "--ended", options->has_ended,
-      "You have made sure that its commands have ended, and that no host is yet to go down");
+      "Release its racks; you know that its commands have ended, and that no reboot is queued");
 }
 
 }  // namespace gangway::cli

@@ -8,15 +8,13 @@ namespace gangway::cli {
 namespace {
 
 struct Options : DrainOptions {
-  std::vector<std::string> places;
-  std::vector<std::string> to;
+  PlaceOptions places;
   std::optional<std::string> keep;
 };
 
 api::StageRequest stage_request_for(const Options& options) {
   api::StageRequest request;
-  request.mutable_places()->Add(options.places.begin(), options.places.end());
-  request.mutable_to()->Add(options.to.begin(), options.to.end());
+  options.places.fill(*request.mutable_places(), *request.mutable_to());
   if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
   if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
   if (options.keep) request.set_keep_seconds(to_seconds(parse_duration(*options.keep)));
@@ -51,7 +49,7 @@ void add_stage_command(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = command_adder(invocation, options)(
       app, "stage", "Send guests' pages ahead, so that their drain is short", stage);
-  add_place_options(command, options->places, options->to);
+  options->places.add_to(command);
   add_value(command, "--cap", "RATE", options->cap,
             "The bandwidth limit on each rack's uplink, such as 2Gbps");
   add_value(command, "--cpu", "CORES", options->cpu,

@@ -124,15 +124,18 @@ void status(Invocation& invocation, const Options&) {
   columns.add({"Hosts", census(status.hosts(), "live", "silent", &api::HostStatus::live) +
                             aside("cordoned", cordoned_hosts) +
                             aside("version mismatch", mismatched)});
-  columns.add({"Guests", describe_guests(status)});
+  const auto with_losses = names_where(status.hosts(), &api::HostStatus::guests_down);
+  columns.add({"Guests", describe_guests(status) + aside("down on", with_losses)});
   for (const api::HostStatus& host : status.hosts()) {
     if (host.unmanaged_guests().empty()) continue;
     columns.add({"", fmt::format("UNMANAGED on {}: {}; see its log", host.name(),
                                  fmt::join(host.unmanaged_guests(), ", "))});
   }
-  columns.add(
-      {"Images", fmt::format("{} saved, {} under-replicated, {} unreachable", images.images(),
-                             images.under_replicated(), images.unreachable())});
+  if (images.images() > 0) {
+    columns.add(
+        {"Images", fmt::format("{} saved, {} under-replicated, {} unreachable", images.images(),
+                               images.under_replicated(), images.unreachable())});
+  }
   if (images.off_rack() > 0) {
     columns.add({"", fmt::format("{} with an off-rack replica", images.off_rack())});
   }
@@ -160,7 +163,7 @@ void events(Invocation& invocation, const Options& options) {
 void add_status_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  add(app, "status", "Show the health of the store, hosts and images", status)
+  add(app, "status", "Show the health of the store, hosts and guests", status)
       ->footer("Exit status: 0 shown, 1 error or a control host must be removed, 2 bad input.");
   CLI::App* command = add(app, "events", "Show who did what", events);
   command->add_option("--limit", options->limit, "How many of the latest events to show")
@@ -168,9 +171,9 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
       ->check(CLI::Range(1, 10'000));
   add_value(command, "--drain", "DRAIN", options->drain, "Show only this drain's events");
 
-  CLI::App& store = add_family(app, "store", "Resolve a dispute between hosts and the store");
-  command = add(store, "accept", "Make hosts obey a store that is older than what they have seen",
-                accept_store);
+  CLI::App& store = add_family(app, "store", "Recover from the loss of the etcd cluster");
+  command =
+      add(store, "accept", "Accept an etcd that is empty or comes from a backup", accept_store);
   command->add_option("STORE", options->store_id, "Its id, from `gangway status`")->required();
   // This is an administrator's word, and no setting. Without it, a rack could never be called safe
   // again if a host that only the lost store knew stays away.
@@ -181,7 +184,7 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   command->footer(
       "Use it only if the right store is lost for good, and read docs/store.md first. It cancels\n"
       "every open drain, roll and staging, and a domain whose move is not settled then needs\n"
-      "`gangway vm settle`. Later cordons are lost, and later images may be deleted.\n"
+      "`gangway vm settle`. Later cordons are lost.\n"
       "If only one host disputes a store that the others trust, only that host's moves are "
       "affected.");
 }

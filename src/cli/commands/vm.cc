@@ -26,6 +26,7 @@ struct Options {
   bool all = false;
   bool ignore_silent_hosts = false;
   bool accept_state = false;
+  bool accept_old_disks = false;
   bool resume = false;
   bool discard = false;
   std::map<std::string, std::string> filters;  // as in api::ListVms
@@ -147,6 +148,7 @@ void settle(Invocation& invocation, const Options& options) {
   api::SettleVm request;
   request.set_host(options.host);
   request.set_accept_state(options.accept_state);
+  request.set_accept_old_disks(options.accept_old_disks);
   request.set_ignore_silent_hosts(options.ignore_silent_hosts);
   for (const std::string& disk : options.disks) {
     const size_t sign = disk.find('=');
@@ -158,11 +160,13 @@ void settle(Invocation& invocation, const Options& options) {
   const char* also = options.resume ? "-and-resume" : options.discard ? "-and-discard" : "";
   const auto settled = invocation.client().call<api::SettledVm>(
       "POST /v1/vms/" + options.name + "/settle" + also, request, kStarting);
-  invocation.show(to_json(settled),
-                  settled.active()
-                      ? fmt::format("{} runs on {}.", options.name, options.host)
-                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`.",
-                                    options.name, options.host, settled.uuid()));
+  invocation.show(
+      to_json(settled),
+      settled.active()
+          ? fmt::format("{} runs on {}.", options.name, options.host)
+          : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`. "
+                        "If Nova manages it, use Nova instead: see the manual's nova.md.",
+                        options.name, options.host, settled.uuid()));
 }
 
 // A mistyped name must stop a command before that has changed any of the other guests.
@@ -180,6 +184,16 @@ void remove_guests(Invocation& invocation, const Options& options) {
   wait_for_guests(invocation.client(), "POST /v1/vms/delete", names_in(options));
   invocation.show({{"deleted", options.names}},
                   fmt::format("Deleted {}.", counted(options.names.size(), "guest")));
+}
+
+void forget(Invocation& invocation, const Options& options) {
+  check_guests_exist(invocation, options);
+  api::ForgetVms request;
+  request.mutable_names()->Add(options.names.begin(), options.names.end());
+  request.set_request_id(random_id());
+  invocation.client().call<api::Empty>("POST /v1/vms/forget", request);
+  invocation.show({{"forgotten", options.names}},
+                  fmt::format("Forgot {}.", counted(options.names.size(), "domain")));
 }
 
 void reboot(Invocation& invocation, const Options& options) {
@@ -279,6 +293,11 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "A failed guest is booted from its definition. A stopped one no longer waits for silent\n"
       "hosts: first make sure that none of them runs it.\n"
       "An image that only silent hosts have is given up, and the guest is booted.");
+  command = add(vm, "forget", "Stop listing domains that are to stay down", forget);
+  command->add_option("NAME", options->names, "The guests")->required();
+  command->footer(
+      "A domain that goes down with its host, or in a move, is listed as stopped until it runs\n"
+      "again or is undefined. This ends that, and the alert. It changes nothing in libvirt.");
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
   add_value(command, "--tenant", "NAME", options->tenant, "Their tenant");
@@ -291,46 +310,54 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   command
       ->add_flag_function(
           "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },
-          "Whether they share pages only within their tenant")
+          "Whether their pages are deduplicated only within their tenant")
       ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   add_value(command, "--group", "NAME", options->group, "Their group; \"\" for none");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
   command = add(vm, "definition", "Print the XML that a domain's last move saved", definition);
   command->add_option("NAME", options->name, "The guest")->required();
   command->footer(
-      "Its date goes to standard error. Gangway never boots it, since the domain's disks may have\n"
-      "changed since. To bring up the domain of a dead host, check them, and give the XML to\n"
-      "`virsh define` on another host. Undefine it on the dead host before that starts domains "
-      "again.");
-  command = add(vm, "settle", "Say which host keeps a domain whose move cannot end", settle);
+      "The date of the copy goes to standard error. To start the domain of a dead host, check "
+      "that\n"
+      "the XML names its current disks, and give it to `virsh define` on another host. Remove the\n"
+      "domain from the dead host before libvirt starts there again, or it can run twice.\n"
+      "See docs/dead-host.md.");
+  command = add(vm, "settle",
+                "Choose the host for a domain whose move was interrupted by a failure", settle);
   auto* name = command->add_option("NAME", options->name, "The guest");
   auto* keeper = add_value(command, "--on", "HOST", options->host, "The host that keeps it");
   auto* disks = add_value(command, "--disk", "TARGET=FILE", options->disks,
                           "For each writable disk: the file that the guest wrote last")
                     ->allow_extra_args(false);
-  auto* state = command->add_flag("--accept-state", options->accept_state,
-                                  "Its TPM and firmware variables on HOST may be old or blank");
-  auto* resume = command
-                     ->add_flag("--resume", options->resume,
-                                "You know that it has run nowhere since a move paused it on HOST")
-                     ->excludes(disks, state);
+  auto* state =
+      command->add_flag("--accept-state", options->accept_state,
+                        "Accept that its TPM state and UEFI variables on HOST may be old or blank");
+  auto* old_disks =
+      command->add_flag("--accept-old-disks", options->accept_old_disks,
+                        "Accept that its local disks on HOST may lack its latest writes");
+  auto* resume =
+      command
+          ->add_flag("--resume", options->resume,
+                     "Resume its paused copy on HOST; you know that it has run nowhere since")
+          ->excludes(disks, state, old_disks);
   auto* discard =
       command
           ->add_flag("--discard", options->discard,
                      "End a copy that a move has paused, even if it may be the only one")
           ->excludes(resume);
   command->add_flag("--ignore-silent-hosts", options->ignore_silent_hosts,
-                    "You know that it runs on none of the hosts that do not answer");
+                    "Go on although hosts are unreachable; you know that none of them runs it");
   command
-      ->add_flag("--all", options->all,
-                 "Each domain that an upgrade or a restore has fenced, on the host that has it")
-      ->excludes(name, keeper, disks, state, resume, discard);
+      ->add_flag(
+          "--all", options->all,
+          "Settle each domain that an upgrade or `store accept` has blocked, where it is now")
+      ->excludes(name, keeper, disks, state, old_disks, resume, discard);
   command->footer(
       "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
       "start`\n"
       "works there. The other end of the move ends and undefines its copy.\n"
       "If the guest has run elsewhere since its pause, --resume corrupts its disks.\n"
-      "If a disk must be named and is not, it prints the files that the move saved.\n"
+      "Without --disk, it prints the command with the disks that the move recorded.\n"
       "raw:FILE or qcow2:FILE gives a file's format.");
   command = add(vm, "export-image", "Save an emulated guest's memory as of its last move, raw",
                 export_image);
@@ -344,6 +371,11 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
                         "Only images that are at least this old");
   command->add_flag("--all", options->all, "Every image")->excludes(names, age);
   command->footer("A guest without an image is rebooted, not restored, if its host loses power.");
+
+  // Only the lab has emulated guests, so its manual names these commands, and the help does not.
+  image.group("");
+  for (const char* name : {"create", "delete", "reboot", "export-image"})
+    vm.get_subcommand(name)->group("");
 }
 
 }  // namespace gangway::cli

@@ -1,16 +1,17 @@
 #include "control/doctor/checkup.h"
 
 #include <ranges>
-#include "control/control_host_place.h"
 #include "control/doctor/group_rules.h"
-#include "control/drain/emptied_hosts.h"
-#include "control/inventory/hidden_domains.h"
+#include "control/fleet/hidden_domains.h"
+#include "control/places/emptied_hosts.h"
+#include "control/state/control_host_place.h"
 
+#include "control/coordinator/reconciler.h"
 #include "control/nova/hooks.h"
-#include "control/reconciler.h"
+#include "control/places/drain_request.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
-#include "control/requests/drain_request.h"
+#include "ledger/rules/rack_identity.h"
 #include "net/doctor_findings.h"
 
 namespace gangway::control {
@@ -180,7 +181,8 @@ class Checkup {
   }
 
   proto::Finding silence_of(const std::string& host) const {
-    if (value_at(cluster_.ledger.hosts.all(), host).record.protocol() != net::kProtocolVersion) {
+    if (value_at(cluster_.ledger.hosts.readable(), host).record.protocol() !=
+        net::kProtocolVersion) {
       return problem("host", "it does not answer, and its version does not match the coordinator's",
                      "Upgrade gangwayd there, and restart it.");
     }
@@ -198,11 +200,11 @@ class Checkup {
   void check_rack_names() {
     for (const auto& [rack, hosts] : records_.racks()) {
       for (const auto& [other, others] : records_.racks()) {
-        if (other >= rack || !may_be_one_rack(rack, other)) continue;
+        if (other >= rack || !ledger::is_one_rack(rack, other)) continue;
         const std::string text = fmt::format(
-            "{} and {} may be one rack, but a drain of either leaves the other's guests", other,
+            "{} and {} count as one rack, but each has a leader with only a part of the cap", other,
             rack);
-        add(warning("host", text, "If they are, issue its hosts' certificates with one --rack."),
+        add(warning("host", text, "Issue its hosts' certificates with one --rack."),
             *(hosts.size() < others.size() ? hosts : others).begin());
       }
     }

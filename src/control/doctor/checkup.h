@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 
 namespace gangway::control {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/records.h"
+#include "control/state/records.h"
 #include "proto/doctor.pb.h"
 
 namespace gangway::control {

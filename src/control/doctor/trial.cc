@@ -2,10 +2,11 @@
 
 #include <ranges>
 
+#include "control/coordinator/reconciler.h"
 #include "control/drain/report.h"
-#include "control/reconciler.h"
+#include "control/fleet/trial_steps.h"
+#include "control/places/drain_request.h"
 #include "control/requests/drain_api.h"
-#include "control/requests/drain_request.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -13,32 +14,12 @@ namespace {
 
 using proto::TrialStep;
 
-constexpr Duration kStepTimeout = 2min;
 constexpr Duration kListTimeout = 1min;
 constexpr Duration kMoveTimeout = 3min;
 constexpr Duration kRemovalTimeout = 10s;
 constexpr Duration kMaxPause = 10s;  // a trial asks whether moves are right, and reports the pause
 constexpr size_t kMaxAttempts = 3;
 constexpr char kOvertaken[] = "a drain has begun, which comes first";
-
-// Not on a shared connection, which would fail its first call after the host had lost power.
-Task<proto::TrialStepDone> take_step(ClusterView& cluster, std::string host, TrialStep step) {
-  cluster.ledger.hosts.require_readable(host);
-  const std::string address = value_at(cluster.ledger.hosts.all(), host).record.address();
-  const auto connection = co_await cluster.network.dial(host, address);
-  proto::TrialStepDone done;
-  const auto error =
-      co_await try_await(connection->call<proto::TrialStepDone>(step, kStepTimeout), done);
-  connection->close("the step is over");
-  if (error) throw Error(*error);
-  co_return done;
-}
-
-Task<> remove_from(ClusterView& cluster, std::string host) {
-  TrialStep step;
-  step.set_action(TrialStep::REMOVE);
-  co_await take_step(cluster, std::move(host), step);
-}
 
 bool is_draining(const Records& records) {
   return std::ranges::any_of(records.open_drains(), [&](const std::string& id) {
@@ -57,7 +38,7 @@ std::vector<std::string> choose_hosts(const ClusterView& cluster,
                                       const api::TrialRequest& request) {
   const Records& records = cluster.records;
   if (request.hosts().empty()) {
-    const auto all = std::views::keys(cluster.ledger.hosts.all());
+    const auto all = std::views::keys(cluster.ledger.hosts.readable());
     const auto suits = [&](const std::string& host) {
       return why_unsuitable(cluster, host).empty();
     };
@@ -111,9 +92,9 @@ class Trial {
  private:
   // Whether a real drain has begun since the trial did. A short one may already be over.
   bool is_overtaken() const {
-    return std::ranges::any_of(std::views::values(cluster_.ledger.drains.all()), [&](auto& drain) {
-      return !drain.record.has_trial() && drain.revision > began_after_;
-    });
+    return std::ranges::any_of(
+        std::views::values(cluster_.ledger.drains.readable()),
+        [&](auto& drain) { return !drain.record.has_trial() && drain.revision > began_after_; });
   }
 
   void give_way() const {
@@ -125,7 +106,7 @@ class Trial {
     step.set_action(action);
     step.set_name(name_);
     step.set_kvm(report_.kvm());
-    return take_step(cluster_, host, step);
+    return take_trial_step(cluster_, host, step);
   }
 
   Task<> move_there_and_back() {
@@ -228,7 +209,7 @@ class Trial {
   // A drain that has begun meanwhile may have taken the domain to a third host.
   Task<> remove() {
     TaskGroup hosts;
-    for (const std::string& host : hosts_) hosts.start(remove_from(cluster_, host));
+    for (const std::string& host : hosts_) hosts.start(remove_trials_from(cluster_, host));
     co_await hosts.join();
     if (!co_await cluster_.term.until([&] { return guest() == nullptr; }, kRemovalTimeout))
       throw Error(Error::kUnknown, "the domain is still listed");
@@ -255,16 +236,6 @@ Task<api::Trial> run_trial(Coordinator& coordinator, api::TrialRequest request, 
     throw Error(Error::kConflict, "a drain is open; run the trial when it has ended");
   Trial trial(coordinator, cluster, choose_hosts(cluster, request), std::move(actor));
   co_return co_await trial.run();
-}
-
-Task<> remove_stray_trials(ClusterView& cluster) {
-  const Semaphore::Permit permit = co_await cluster.one_trial.acquire();
-  Names hosts;
-  for (const proto::GuestRecord* guest : cluster.records.guests(ledger::kTrialPrefix)) {
-    if (ledger::is_trial(guest->definition()) && cluster.racks.live(guest->owner()))
-      hosts.insert(guest->owner());
-  }
-  for (const std::string& host : hosts) co_await remove_from(cluster, host);
 }
 
 }  // namespace gangway::control

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 
 namespace gangway::control {
 
@@ -11,8 +11,5 @@ class ClusterView;
 // runs at a time. A failure of the domain or of a move is in the reply; coordinator.h has the other
 // rules for the call.
 Task<api::Trial> run_trial(Coordinator& coordinator, api::TrialRequest request, std::string actor);
-
-// Removes the test domains that an earlier coordinator, or a host that was cut off, has left.
-Task<> remove_stray_trials(ClusterView& cluster);
 
 }  // namespace gangway::control

@@ -1,9 +1,9 @@
 #include "control/drain/closer.h"
 
-#include "control/controllers/domain_troubles.h"
-#include "control/drain/inactive_domains.h"
 #include "control/drain/progress.h"
 #include "control/drain/resend_counter.h"
+#include "control/fleet/inactive_domains.h"
+#include "control/recover/domain_troubles.h"
 
 namespace gangway::control {
 namespace {
@@ -113,11 +113,17 @@ bool Closer::is_empty() const {
 
 // The sources end their paused instances only after the commits. And a domain that has only just
 // been started is about to be listed, and then moved. Another drain's log is on its way to a new
-// mirror.
+// mirror. A destination that is silent may be back in a moment.
 Task<SafetyEvidence> Closer::wait_for_hosts() {
   const Time deadline = now() + kHostsWait;
+  state_.losses.forget_answers();
   for (Duration rest = kFirstHostsPoll;; rest = std::min(2 * rest, kHostsPollInterval)) {
-    SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
+    SafetyEvidence evidence;
+    TaskGroup questions;
+    questions.start(state_.losses.ask_destinations());
+    questions.start(
+        [&]() -> Task<> { evidence = co_await gather_evidence(cluster_, {state_.record}); });
+    co_await questions.join();
     // Paused copies are not worth a wait if the drain cannot end as safe anyway.
     if (!evidence.with_spare_copies.empty() &&
         !why_not_emptied(cluster_.records, state_.record).empty()) {
@@ -130,6 +136,8 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
         in_use.empty() ? why_logs_are_needed(cluster_, state_.record, evidence.logs) : in_use;
     const std::string in_nova = awaited_nova_task(cluster_.records, state_.record, evidence);
     if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = in_nova;
+    if (state_.awaited_on_hosts.empty())
+      state_.awaited_on_hosts = state_.losses.awaited_destination();
     if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
         !is_empty() || state_.record.state() != proto::DrainRecord::RUNNING ||
         cluster_.term.over()) {
@@ -157,7 +165,6 @@ Task<> Closer::close() {
   proto::DrainRecord record = *current;
 
   api::Drain summary = progress_of(state_, record);
-  summary.MergeFrom(resends);
   const bool empty = is_empty();
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
@@ -191,6 +198,7 @@ Task<> Closer::close() {
   if (safe) summary.set_safe_unix_ms(unix_ms());
   shutdowns_.add_to(summary);
   definitions_.add_to(summary);
+  add_resends(resends, summary);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.clear_waiting_for();

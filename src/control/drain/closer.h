@@ -2,8 +2,8 @@
 
 #include "control/drain/definitions.h"
 #include "control/drain/drain_state.h"
-#include "control/drain/safety.h"
 #include "control/drain/shutdowns.h"
+#include "control/safety/safety.h"
 
 namespace gangway::control {
 

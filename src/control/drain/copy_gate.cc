@@ -1,6 +1,6 @@
 #include "control/drain/copy_gate.h"
 
-#include "control/drain/copy_comparison.h"
+#include "control/plan/copy_comparison.h"
 
 namespace gangway::control {
 
@@ -17,7 +17,7 @@ bool CopyGate::lets_pass(const LeavingGuest& entry, const std::string& host) {
                                                       : Comparing::kUnlikely;
   if (comparing < least || value_at(passed_, entry.name) == Pass(host, entry.retry.attempts))
     return true;
-  if (host == entry.destination) held_.insert(entry.name);
+  if (host == entry.destination && held_.insert(entry.name).second) state_.cluster.term.wake();
   return false;
 }
 

@@ -1,8 +1,9 @@
 #include "control/drain/definitions.h"
 
-#include <absl/strings/match.h>
-
-#include "control/drain/tombstone.h"
+#include "base/still_reading.h"
+#include "control/fleet/tombstone.h"
+#include "control/plan/planner.h"
+#include "control/state/cordon_text.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/questions.h"
@@ -21,6 +22,7 @@ constexpr int kMaxAttempts = 6;
 constexpr size_t kMaxReadingSteps = 1000;
 constexpr Duration kQuestionTimeout = 15s;
 constexpr Duration kMoveTimeout = 90s;
+constexpr Duration kNoTimeout = 30 * 24h;  // with local files. The watchdog ends a copy that hangs
 constexpr Duration kSettleWait = 20s;
 
 bool runs_transient(const Records& records, const std::string& host, const std::string& uuid) {
@@ -31,8 +33,8 @@ bool runs_transient(const Records& records, const std::string& host, const std::
   });
 }
 
-// A definition that a host which stays has too is only a spare, and is not moved. A host that is
-// cordoned or silent may never come back.
+// A definition that a host which stays has too is not moved. A host that is cordoned or silent may
+// never come back.
 std::vector<Domain> shut_off_domains(const ClusterView& cluster, const proto::DrainRecord& drain) {
   std::vector<Domain> domains;
   for (const std::string& host : cluster.records.hosts_in(drain)) {
@@ -42,10 +44,9 @@ std::vector<Domain> shut_off_domains(const ClusterView& cluster, const proto::Dr
         return !cluster.records.covers(drain, owner) && cluster.takes_guests(owner) &&
                !runs_transient(cluster.records, owner, uuid);
       };
-      if (!listing.has_process_of(uuid) &&
-          std::ranges::none_of(cluster.inventory.owners_of(uuid), keeps_it)) {
-        domains.push_back({host, uuid, domain.name});
-      }
+      if (listing.has_process_of(uuid)) continue;
+      domains.push_back({host, uuid, domain.name,
+                         std::ranges::any_of(cluster.inventory.owners_of(uuid), keeps_it)});
     }
   }
   return domains;
@@ -57,6 +58,24 @@ Task<Reply> call_host(ClusterView& cluster, std::string host, Request request, D
   const auto connection =
       co_await cluster.network.shared(host, cluster.ledger.hosts.find(host)->address());
   co_return co_await connection->template call<Reply>(request, timeout);
+}
+
+Task<proto::GuestDefinition> ask_to_describe(ClusterView& cluster, const Domain& domain) {
+  proto::DescribeShutOff request;
+  request.set_uuid(domain.uuid);
+  return call_host<proto::GuestDefinition>(cluster, domain.host, request, kQuestionTimeout);
+}
+
+// Such a definition is only a spare, unless it has local disks: they may be the newer ones.
+Task<> require_spare(ClusterView& cluster, Domain domain) {
+  if (!cluster.records.has_libvirt(domain.host)) co_return;
+  proto::GuestDefinition guest;
+  const auto error = co_await try_await(ask_to_describe(cluster, domain), guest);
+  if (error && error->kind() != Error::kNotFound) throw Error(*error);
+  if (!guest.libvirt().has_local_disks()) co_return;
+  throw Error(Error::kInvalid,
+              "another host has a definition of it too, and its local disks here may be the newer "
+              "ones; undefine one of them");
 }
 
 // This and the next throw Error::kInvalid if another attempt would be in vain.
@@ -72,10 +91,7 @@ Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
     if (other != domain.host)
       throw Error(Error::kInvalid, "{} has a definition of it too; undefine one of them", other);
   }
-  proto::DescribeShutOff request;
-  request.set_uuid(domain.uuid);
-  auto guest =
-      co_await call_host<proto::GuestDefinition>(cluster, domain.host, request, kQuestionTimeout);
+  proto::GuestDefinition guest = co_await ask_to_describe(cluster, domain);
   ledger::check_domain(guest);
   if (guest.libvirt().uuid() != domain.uuid)
     throw Error(Error::kInvalid, "its host described another");
@@ -93,13 +109,17 @@ std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::Drai
   std::map<std::string, double> gets;  // by host
   for (const auto& [uuid, placed] : given) gets[placed.host] += placed.memory_bytes;
   std::vector<std::tuple<bool, double, std::string>> ranked;
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
     if (!cluster.takes_guests(host) || cluster.records.covers(drain, host) ||
         !stored.record.has_libvirt() || !cluster.fits(guest, host) ||
-        !(drain.to().empty() || has(drain.to(), stored.record.rack()))) {
+        !cluster.records.may_enter(drain, host)) {
       continue;
     }
     ranked.emplace_back(failed.contains(host), gets[host] - cluster.free_memory(host), host);
+  }
+  if (ranked.empty()) {
+    const std::string why = why_destinations_are_cordoned(cluster.records, drain);
+    if (!why.empty()) throw Error(Error::kInvalid, "no permitted host can take it: {}", why);
   }
   std::ranges::sort(ranked);
   std::vector<std::string> hosts(std::min(ranked.size(), kMaxHostsAsked));
@@ -182,11 +202,40 @@ api::Straggler entry_of(const Domain& domain, const std::string& reason) {
 
 }  // namespace
 
-Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
-                                         PlannedNames planned, Time deadline) {
+void ForeseenDefinitions::add_traffic_to(api::Plan& plan, const Records& records) const {
+  double longest = 0;
+  auto& planned = *plan.mutable_uplinks();
+  for (const auto& [rack, own] : uplinks) {
+    const auto found = std::ranges::find(planned, rack, &api::PlannedUplink::rack);
+    api::PlannedUplink& uplink = found != planned.end() ? *found : *planned.Add();
+    uplink.set_rack(rack);
+    if (uplink.cap_bits_per_second() == 0)
+      uplink.set_cap_bits_per_second(records.cap_within(rack, plan.cap_bits_per_second()));
+    uplink.set_bytes_out(uplink.bytes_out() + own.bytes_out());
+    uplink.set_bytes_in(uplink.bytes_in() + own.bytes_in());
+    longest = std::max(
+        longest, 8.0 * std::max(own.bytes_out(), own.bytes_in()) / uplink.cap_bits_per_second());
+  }
+  plan.set_seconds(plan.seconds() + longest);
+}
+
+Task<ForeseenDefinitions> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
+                                              PlannedNames planned, Time deadline) {
   std::vector<Domain> domains = shut_off_domains(cluster, drain);
   domains.resize(std::min<size_t>(domains.size(), kMaxListed));
-  DefinitionList list;
+  ForeseenDefinitions foreseen;
+  DefinitionList& list = foreseen.list;
+  std::set<std::pair<std::string, std::string>> brought;  // racks, with the paths of their bases
+  const auto count_files = [&](const proto::GuestDefinition& guest, const api::Straggler& move) {
+    const std::string from = cluster.records.rack_of(move.source());
+    const std::string to = cluster.records.rack_of(move.destination());
+    for (const auto& file : guest.libvirt().local_files()) {
+      if (from == to || (!file.is_written() && !brought.emplace(to, file.path()).second)) continue;
+      const double bytes = core_bytes_of(file, drain.gang());
+      foreseen.uplinks[from].set_bytes_out(foreseen.uplinks[from].bytes_out() + bytes);
+      foreseen.uplinks[to].set_bytes_in(foreseen.uplinks[to].bytes_in() + bytes);
+    }
+  };
   for (const Domain& domain : domains)
     *list.Add() = entry_of(domain, "the dry run had no time for it");
   Definitions::Given given;
@@ -197,15 +246,24 @@ Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecor
   co_await for_each_index(domains.size(), kAtOnce, [&](size_t i) -> Task<> {
     if (now() > deadline) co_return;
     try {
+      if (domains[i].is_elsewhere_too) {
+        co_await require_spare(cluster, domains[i]);
+        list[i].Clear();
+        co_return;
+      }
       const proto::GuestDefinition guest = co_await describe(cluster, domains[i]);
       const std::vector<std::string> hosts = hosts_for(cluster, drain, guest, given, {});
       list[i].set_destination(co_await choose_host(cluster, hosts, guest, given, &planned));
       list[i].clear_reason();
+      list[i].set_disk_bytes(ledger::local_bytes_of(guest));
+      count_files(guest, list[i]);
     } catch (const Error& error) {
       list[i] = entry_of(domains[i], error.what());
     }
   });
-  co_return list;
+  const auto is_spare = [](const api::Straggler& entry) { return entry.source().empty(); };
+  list.erase(std::remove_if(list.begin(), list.end(), is_spare), list.end());
+  co_return foreseen;
 }
 
 bool Definitions::step() {
@@ -234,8 +292,8 @@ Task<> Definitions::move(Domain domain) {
     const Names failed_before = failed_hosts;
     const auto error = co_await try_await(try_to_move(domain, failed_hosts));
     // Such an error says how far the host has come. An attempt that got further has not failed.
-    if (error && absl::StrContains(error->what(), " is still being read") &&
-        readings.size() < kMaxReadingSteps && readings.insert(error->what()).second) {
+    if (error && is_still_reading(*error) && readings.size() < kMaxReadingSteps &&
+        readings.insert(error->what()).second) {
       failed_hosts = failed_before;
       attempt = 0;
       state_.stall.restart(now());
@@ -258,6 +316,7 @@ Task<> Definitions::try_to_move(const Domain& domain, Names& failed_hosts) {
   if (listing.domains.contains(domain.uuid) ? listing.has_process_of(domain.uuid)
                                             : cluster_.inventory.knows(domain.host))
     co_return;
+  if (domain.is_elsewhere_too) co_return co_await require_spare(cluster_, domain);
   const proto::GuestDefinition guest = co_await describe(cluster_, domain);
   const auto hosts = hosts_for(cluster_, state_.record, guest, given_, failed_hosts);
   const std::string host = co_await choose_host(cluster_, hosts, guest, given_);
@@ -273,7 +332,7 @@ Task<> Definitions::try_to_move(const Domain& domain, Names& failed_hosts) {
       std::max(cluster_.next_order, now()) + from_seconds(1 / cluster_.moves_a_second);
   co_await sleep(cluster_.next_order - now());
 
-  const proto::HostRecord& destination = value_at(cluster_.ledger.hosts.all(), host).record;
+  const proto::HostRecord& destination = value_at(cluster_.ledger.hosts.readable(), host).record;
   proto::MoveOrder order;
   order.set_id(random_id());
   order.set_gang(state_.id());
@@ -288,20 +347,20 @@ Task<> Definitions::try_to_move(const Domain& domain, Names& failed_hosts) {
   order.set_destination_address(destination.address());
   order.set_term(cluster_.term.number());
   ledger::sign_order(state_.record, order);
-  co_await carry_out(order);
+  co_await carry_out(order, guest.libvirt().local_files().empty() ? kMoveTimeout : kNoTimeout);
 }
 
-Task<> Definitions::carry_out(proto::MoveOrder order) {
+Task<> Definitions::carry_out(proto::MoveOrder order, Duration timeout) {
   proto::MoveDefinition request;
   *request.mutable_order() = order;
   const auto error =
-      co_await try_await(call_host<proto::Done>(cluster_, order.source(), request, kMoveTimeout));
+      co_await try_await(call_host<proto::Done>(cluster_, order.source(), request, timeout));
   if (error) {
     co_await write_tombstone(cluster_, order);
     throw Error(*error);
   }
   const auto record = [&]() -> const proto::MoveRecord& {
-    return value_at(cluster_.ledger.moves.all(), ledger::move_name(order.id())).record;
+    return value_at(cluster_.ledger.moves.readable(), ledger::move_name(order.id())).record;
   };
   co_await cluster_.term.until(
       [&] { return record().has_domain() && record().domain().unsettled().empty(); }, kSettleWait);
@@ -314,18 +373,22 @@ void Definitions::add_to(api::Drain& summary) const {
   if (!state_.record.moves_definitions()) return;
   for (const Domain& domain : shut_off_domains(cluster_, state_.record)) {
     const std::string& reason = value_at(ended_, domain);
+    if (domain.is_elsewhere_too && reason.empty()) continue;
     if (summary.definitions_size() == kMaxListed) return;
     *summary.add_definitions() =
         entry_of(domain, reason.empty() ? "the drain ended first" : reason);
   }
   for (const std::string& name : cluster_.records.moves_of(definitions_of(state_.id()))) {
     const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    if (const uint64_t resent = move.received().disk_bytes_resent(); resent > 0)
+      summary.mutable_pages()->set_disk_bytes_resent(summary.pages().disk_bytes_resent() + resent);
     if (move.outcome() != proto::MoveRecord::COMMITTED || summary.definitions_size() == kMaxListed)
       continue;
     api::Straggler& entry = *summary.add_definitions();
     entry.set_guest(excerpt(move.domain().definition().libvirt().name()));
     entry.set_source(move.source());
     entry.set_destination(move.destination());
+    entry.set_disk_bytes(move.received().disk_bytes());
   }
 }
 

@@ -11,8 +11,14 @@ using DefinitionList = google::protobuf::RepeatedPtrField<api::Straggler>;
 using PlannedNames = std::set<std::pair<std::string, std::string>>;
 
 // Where a drain would put the definitions of its hosts' shut-off domains, beside those `planned`.
-Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
-                                         PlannedNames planned, Time deadline);
+struct ForeseenDefinitions {
+  void add_traffic_to(api::Plan& plan, const Records& records) const;  // they move last
+
+  DefinitionList list;
+  std::map<std::string, api::PlannedUplink> uplinks;  // by rack: their local files' bytes
+};
+Task<ForeseenDefinitions> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
+                                              PlannedNames planned, Time deadline);
 
 // Moves those definitions, if the drain has been asked to, once its guests have left. The ledger
 // has each move, so a new coordinator only has to look at what is still there. Loop only.
@@ -26,6 +32,7 @@ class Definitions {
 
   struct Domain {
     std::string host, uuid, name;
+    bool is_elsewhere_too = false;  // on a host that stays
     auto operator<=>(const Domain&) const = default;
   };
   using Given = decltype(ClusterView::given_definitions);
@@ -34,7 +41,7 @@ class Definitions {
   Task<> move_all(std::vector<Domain> domains);
   Task<> move(Domain domain);
   Task<> try_to_move(const Domain& domain, Names& failed_hosts);
-  Task<> carry_out(proto::MoveOrder order);
+  Task<> carry_out(proto::MoveOrder order, Duration timeout);
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;

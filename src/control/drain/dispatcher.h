@@ -6,16 +6,25 @@
 
 namespace gangway::control {
 
-// Turns a drain's plan into orders, a few at a time for each source rack, and withdraws the orders
-// that can no longer be carried out. Loop only.
+// Turns the scheduler's decisions for one drain into orders, and withdraws the orders that can no
+// longer be carried out. It knows the rules that forbid a move, and none that prefer one. Loop
+// only.
 class Dispatcher {
  public:
   Dispatcher(DrainState& state, Replanner& replanner) : state_(state), replanner_(replanner) {}
 
   void step();
-  // Changes a guest's destination to another host of the same rack that has the memory for it. An
-  // open move is redirected. Returns false if that cannot be done now.
-  bool send_to(LeavingGuest& entry, const std::string& host);
+  DrainState& state() { return state_; }
+
+  // For the scheduler. `host` is the guest's destination, or another host of that rack. An earlier
+  // start or diversion may have ruled this one out, and nothing is done then.
+  bool may_start(const LeavingGuest& entry, const std::string& host);
+  bool start(LeavingGuest& entry, const std::string& host);
+  bool may_divert(const LeavingGuest& entry, const std::string& host) const;
+  void divert(LeavingGuest& entry, const std::string& host);  // an open move is redirected
+
+  // The racks at both ends of the moves that wait only for their leaders, or for the scheduler.
+  Names racks_with_moves_due() const;
   void withdraw_all();
   void add_specs(std::map<std::string, RackSpec>& specs) const;
   // Whether an order may still be carried out that was given before its group's rules changed.
@@ -25,14 +34,14 @@ class Dispatcher {
   bool has_old_rules(const LeavingGuest& entry) const;
   using Source = DrainState::Source;
 
-  void prune_queue(const std::string& rack, Source& source);
-  void give_orders(Source& source, size_t max);
-  void consider_solo_retry();
-  bool have_cores_for(const LeavingGuest& entry) const;
-  void take_slot(LeavingGuest& entry);
-  bool is_due(const LeavingGuest& entry) const;
+  void prune_queue(Source& source);
+  bool is_due(const LeavingGuest& entry, const std::string& host) const;
   bool is_possible(const LeavingGuest& entry, const std::string& host) const;
-  bool order(LeavingGuest& entry);  // false if its destination no longer has the room
+  bool is_its_turn(const LeavingGuest& entry) const;
+  bool awaits_its_last_host(const LeavingGuest& entry) const;
+  bool awaits_calm(const LeavingGuest& entry, const std::string& host) const;
+  bool has_room(const LeavingGuest& entry, const std::string& host) const;
+  bool suits(const LeavingGuest& entry, const std::string& host) const;
   uint32_t copies_of(const LeavingGuest& entry) const {  // a domain's pages have no mirror
     return entry.is_domain ? 1 : state_.record.gang().copies();
   }
@@ -47,6 +56,11 @@ class Dispatcher {
   mutable Intakes intakes_;
   mutable CopyGate copies_{state_};
   const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
+  int idle_steps_ = 0;  // at 2, the scheduler has had its chance and has started nothing
+  // Since the last step.
+  bool was_crowded_out_ = false;           // a guest's planned host no longer had the room
+  std::optional<int64_t> unplanned_rank_;  // the highest of the guests that await a plan
+  bool has_ordered_ = false;
 };
 
 }  // namespace gangway::control

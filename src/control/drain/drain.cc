@@ -1,5 +1,5 @@
 #include "control/drain/drain.h"
-#include "control/nova/hooks.h"
+#include "control/drain/ask_nova_ahead.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -17,8 +17,8 @@ void Drain::step(const Changes& changes) {
     if (std::ranges::none_of(records.hosts_in(rack), is_drained)) state_.entered.insert(rack);
   }
   replanner_.step(state_.follow(changes));
+  withdrawals_.step(changes);
   ask_nova_ahead(state_);
-  rebalancer_.step();
   dispatcher_.step();
   if (changes.places || changes.drains) state_.outlook.rebase();
   if (replanner_.has_started()) state_.outlook.step();
@@ -32,6 +32,12 @@ void Drain::step(const Changes& changes) {
 void Drain::start_task(std::string what, std::function<Task<>()> body) {
   state_.cluster.term.start(std::move(what),
                             [self = shared_from_this(), body = std::move(body)] { return body(); });
+}
+
+void Drain::add_specs(std::map<std::string, RackSpec>& specs) const {
+  dispatcher_.add_specs(specs);
+  for (const auto& [rack, counters] : state_.uplinks_at_start)
+    withdrawals_.announce(rack, specs.at(rack).gangs.back());
 }
 
 void Drain::add_reservations(OtherDrains& others) const {

@@ -2,6 +2,8 @@
 
 namespace gangway::control {
 
+constexpr uint64_t kMostBytesOfMove = kGiB * kMiB;  // so that no sum overflows
+
 DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task)
     : cluster(cluster), start_task(std::move(start_task)), record(drain) {
   for (const auto& host : cluster.records.sources_of(record)) {
@@ -11,8 +13,14 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));
-  for (const auto& [name, event] : cluster.records.events.all()) {
+  for (const auto& [name, event] : cluster.records.events.readable()) {
     if (event.record.kind() == kOffRack) note_guest(event.record.subject());
+  }
+  // A shut-off domain is none of its guests, but a rack that forgets the drain takes no more disks.
+  for (const auto& guest : cluster.records.moving()) {
+    const proto::OpenedMove& move = cluster.ledger.guests.find(guest)->move();
+    const std::string& rack = cluster.records.rack_of(move.destination());
+    if (move.gang() == id() && !rack.empty()) use_rack(rack);
   }
   for (const auto& guest : cluster.records.uncommitted()) {
     const proto::MoveRecord& move = cluster.ledger.guests.find(guest)->uncommitted().move();
@@ -24,7 +32,11 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
 DrainState::Followed DrainState::follow(const Changes& changes) {
   GANGWAY_CHECK(cluster.records.open_drains().contains(id()));
   const uint64_t max_pause_us = record.gang().max_pause_us();
+  const uint64_t cap = record.cap_bits_per_second();
   record = *cluster.ledger.drains.find(id());
+  if (record.cap_bits_per_second() > cap) {
+    for (auto& [name, entry] : guests) entry.retry.too_fast = 0;
+  }
   if (record.gang().max_pause_us() > max_pause_us) {
     stall.restart(now());
     for (auto& [name, entry] : guests) entry.retry.reset_overruns();
@@ -40,6 +52,14 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
         note_guest(guest);
     }
   }
+  // A destination has no rack while its record is unreadable. That rack must still be told of the
+  // drain, or it could not count the resends.
+  if (entered.contains("") && !changes.hosts.empty()) {
+    for (const auto& name : cluster.records.moves_of(id())) {
+      const std::string& host = cluster.ledger.moves.find(name)->destination();
+      use_rack(*entered.insert(cluster.records.rack_of(host)).first);
+    }
+  }
   for (const auto& name : changes.moves) {
     const auto* move = cluster.ledger.moves.find(name);
     if (move == nullptr) continue;
@@ -48,7 +68,8 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   }
   count_stops();
   for (const auto& host : changes.hosts) failing.excuse(host);
-  losses.step(changes);
+  note_sent();
+  for (LeavingGuest* entry : moving) note_progress(*entry);
   knew_guests_ = cluster.is_polled();
   // In a large fleet, some host is always coming or going.
   const auto matters = [&](const std::string& host) {
@@ -59,6 +80,50 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
       std::ranges::any_of(changes.hosts, matters) || changes.places || changes.drains;
   followed_.needs_survey |= !changes.hosts.empty();
   return std::exchange(followed_, {});
+}
+
+void DrainState::note_sent() {
+  for (LeavingGuest* entry : moving) {
+    const auto* told = cluster.racks.progress(cluster.records.rack_of(entry->source), entry->move);
+    const proto::GuestRecord* guest = cluster.ledger.guests.find(entry->name);
+    if (told == nullptr || guest == nullptr || guest->move().gang() != id()) continue;
+    // A host may say anything, and a new leader has yet to hear from it.
+    Sent& known = sent[entry->move];
+    known.bytes = std::clamp(told->wire_bytes(), known.bytes, kMostBytesOfMove);
+    if (told->slowdown() <= 1) known.slowdown = std::max<double>(known.slowdown, told->slowdown());
+    entry->sent_bytes = known.bytes;
+  }
+  std::erase_if(sent, [&](const auto& each) {
+    const proto::MoveRecord* move = cluster.ledger.moves.find(ledger::move_name(each.first));
+    return move != nullptr && move->has_stats();
+  });
+}
+
+void DrainState::note_progress(LeavingGuest& entry) {
+  if (entry.is_domain) {
+    const Duration max_pause = cluster.max_pause(entry.definition, record.gang());
+    for (const std::string* host : {&entry.source, &entry.destination})
+      cluster.strain.note_core_wait(*host, cluster.racks.core_wait(*host), max_pause, now());
+  }
+  const std::string& rack = cluster.records.rack_of(entry.source);
+  const proto::MoveProgress* told = cluster.racks.progress(rack, entry.move);
+  const std::optional<Time> since = std::exchange(entry.awaits_destination_since, {});
+  if (told == nullptr) return;
+  // Pages that are written again are no progress when they are sent again.
+  entry.share_left = std::min<double>(entry.share_left, told->share_left());
+  entry.has_sent_cold_pages |= told->bulk_done();
+  // A host may say anything, even NaN.
+  entry.throttle = told->throttle() > 0 ? std::min<double>(told->throttle(), 1) : 0;
+  const double writes = told->write_bytes_per_second();
+  entry.writes_now = writes > 0 ? std::min<double>(writes, kMostBytesOfMove) : 0;
+  entry.pace.note(*told, cluster.racks.reported_at(rack));
+  if (told->awaits_destination()) {
+    entry.awaits_destination_since = since.value_or(now());
+    failing.note_waiting(entry.destination, now() - *entry.awaits_destination_since,
+                         entry.definition.memory_bytes(), now());
+  } else if (since) {
+    failing.note_begun(now() - *since);
+  }
 }
 
 void DrainState::use_rack(const std::string& rack) {
@@ -81,7 +146,7 @@ void DrainState::note_guest(const std::string& name) {
   if (known == guests.end()) {
     ++in_stage_[static_cast<int>(entry.stage)];
     entry.is_latecomer = guest->definition().has_libvirt() && knew_guests_;
-    ++sources[cluster.records.rack_of(guest->owner())].guests;
+    sources.try_emplace(cluster.records.rack_of(guest->owner()));
   }
   if (const std::string& rack = cluster.records.rack_of(guest->owner()); !rack.empty())
     use_rack(rack);
@@ -167,9 +232,8 @@ void DrainState::judge_hosts_by(const proto::MoveRecord& move) {
   const bool is_timed = move.outcome() == proto::MoveRecord::COMMITTED && stats.max_pause_us() > 0;
   if (!move.has_domain() || !(was_cut_short || is_timed)) return;
   const double stood_us = 1.0 * stats.pause_us() + stats.pause().quiet_stop_us();
-  cluster.overload.note_pause(ends(move.source(), move.destination()),
-                              was_cut_short ? 1 : stood_us / stats.max_pause_us(),
-                              guests.at(move.guest()).ordered_at, now());
+  for (const std::string& host : {move.source(), move.destination()})
+    cluster.strain.note_pause(host, was_cut_short ? 1 : stood_us / stats.max_pause_us(), now());
 }
 
 // A slow store excuses only the attempt that it delayed, because some stores are always slow now
@@ -199,10 +263,7 @@ void DrainState::set_stage(LeavingGuest& entry, Stage stage) {
   ++in_stage_[static_cast<int>(stage)];
   entry.stage = stage;
   if (stage != Stage::kOrdered) entry.reservation.reset();
-  if (stage != Stage::kOrdered && stage != Stage::kMoving) {
-    entry.disk_reservation.reset();
-    entry.slot.reset();
-  }
+  if (stage != Stage::kOrdered && stage != Stage::kMoving) entry.disk_reservation.reset();
   if (stage == Stage::kMoving) {
     moving.insert(&entry);
   } else {

@@ -2,13 +2,13 @@
 
 #include <list>
 #include "control/drain/failing_hosts.h"
-#include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
 #include "control/drain/losses.h"
 #include "control/drain/outlook.h"
-#include "control/drain/routes.h"
-#include "control/drain/stall_clock.h"
-#include "control/drain/survey.h"
+#include "control/plan/forecast.h"
+#include "control/plan/survey.h"
+#include "control/state/routes.h"
+#include "control/state/stall_clock.h"
 
 namespace gangway::control {
 
@@ -35,20 +35,12 @@ class DrainState {
   bool is_planning() const { return plan == PlanState::kMaking || plan == PlanState::kMakingStale; }
   void invalidate_plan() { plan = is_planning() ? PlanState::kMakingStale : PlanState::kStale; }
   bool has_moves() const { return count(Stage::kOrdered) > 0 || !moving.empty(); }  // or orders
-  Overload::Ends ends(const std::string& source, const std::string& destination) const {
-    return {cluster.ledger.hosts.find(source), cluster.ledger.hosts.find(destination)};
-  }
   void use_rack(const std::string& rack);
   bool is_busy(const std::string& rack) const;  // with the moves of any drain
 
   // The guests that are to leave one rack.
   struct Source {
     std::list<LeavingGuest*> queue;  // those ordered or waiting with a destination, in order
-    size_t guests = 0;
-    // As of the last step.
-    std::vector<const LeavingGuest*> ordered;
-    size_t moving = 0;
-    double bytes_left = 0;
   };
   struct SlowHost {
     std::string cause;
@@ -70,12 +62,17 @@ class DrainState {
   std::map<std::string, api::Uplink> uplinks_at_start;  // of every rack that the drain uses
   Names entered;                                        // the racks that a move was opened into
   std::map<std::string, uint64_t> off_rack_pages;       // by guest
-  uint64_t guest_changes = 0;  // grows whenever the record of one of its guests changes
+  struct Sent {
+    uint64_t bytes = 0;
+    double slowdown = 0;
+  };
+  std::map<uint64_t, Sent> sent;  // by move: what its source has said, until the ledger has that
+  uint64_t guest_changes = 0;     // grows whenever the record of one of its guests changes
   Time last_decision;
   StallClock stall{began};
   FailingHosts failing;
   Survey survey{cluster};
-  Losses losses{*this};
+  Losses losses{cluster, record};
   Forecast forecast;
   Outlook outlook{*this};
   std::map<std::string, SlowHost> slow_hosts;  // all that have been slow in this drain
@@ -87,6 +84,8 @@ class DrainState {
   LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
   void count_stops();
+  void note_sent();
+  void note_progress(LeavingGuest& entry);
   void judge_hosts_by(const proto::MoveRecord& move);
   bool is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const;
 

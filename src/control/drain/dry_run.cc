@@ -2,16 +2,19 @@
 
 #include <cmath>
 
-#include "control/controllers/domain_troubles.h"
-#include "control/controllers/uncommitted_moves.h"
-#include "control/drain/copy_comparison.h"
 #include "control/drain/definitions.h"
-#include "control/drain/inactive_domains.h"
-#include "control/drain/routes.h"
-#include "control/drain/safety.h"
 #include "control/drain/shutdowns.h"
-#include "control/requests/accepted_store.h"
-#include "control/reserves.h"
+#include "control/fleet/accepted_store.h"
+#include "control/fleet/inactive_domains.h"
+#include "control/nova/hooks.h"
+#include "control/plan/copy_comparison.h"
+#include "control/plan/nova_scheduler.h"
+#include "control/recover/domain_troubles.h"
+#include "control/recover/guest_state.h"
+#include "control/recover/uncommitted_moves.h"
+#include "control/safety/safety.h"
+#include "control/state/reserves.h"
+#include "control/state/routes.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
 
@@ -19,6 +22,7 @@ namespace gangway::control {
 namespace {
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
+constexpr int kMostPlansForDeadline = 3;
 constexpr uint64_t kNoCap = 100'000'000'000'000;
 constexpr size_t kMaxObstacles = 20;
 // These count from the dry run's start. `gangway` waits 30 s for a plan.
@@ -49,7 +53,7 @@ std::string why_replica_stays(const ClusterView& cluster, const proto::DrainReco
     return "no live host has its image, so that cannot be copied away";
   }
   uint32_t keepers = 0;
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
     keepers += could_keep_replica(cluster, drain, guest, host);
     if (keepers >= cluster.settings.copies) return "";
   }
@@ -131,7 +135,7 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
 // does.
 std::string cap_in_the_way(const Records& records, const OtherDrains& others,
                            const std::string& rack, double needed) {
-  if (const uint64_t own = records.place(rack).cap_bits_per_second(); own > 0 && own < needed) {
+  if (const uint64_t own = records.own_cap(rack); own > 0 && own < needed) {
     return fmt::format("{} has its own cap of {}", rack, format_bit_rate(own));
   }
   for (const uint64_t cap : value_at(others.caps, rack)) {
@@ -169,6 +173,23 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
+// A writer sends its pages more often under a lower cap, so a cap is named only once a plan that is
+// made for it meets the deadline.
+Task<> confirm_cap_for_deadline(ClusterView& cluster, const Survey& survey, PlanRequest request,
+                                const ForeseenDefinitions& definitions, api::Plan& plan) {
+  for (int tries = 0; tries < kMostPlansForDeadline; ++tries) {
+    const uint64_t cap = plan.cap_for_deadline();
+    if (!plan.meets_deadline() || cap >= plan.cap_bits_per_second()) co_return;
+    request.drain.set_cap_bits_per_second(cap);
+    Plan slower = co_await make_plan(cluster, survey, request);
+    definitions.add_traffic_to(slower.totals, cluster.records);
+    const double excess = slower.totals.seconds() / plan.deadline_seconds();
+    if (excess <= 1) co_return;
+    const uint64_t higher = std::ceil(kDeadlineMargin * excess * cap / 1e6) * 1e6;
+    plan.set_cap_for_deadline(std::min(higher, plan.cap_bits_per_second()));
+  }
+}
+
 // `stuck` has the guests whose obstacles last.
 void foresee_shutdowns(const ClusterView& cluster, const Names& stuck, api::Plan& plan) {
   if (!plan.obstacles().empty()) return;
@@ -201,7 +222,8 @@ std::string why_it_cannot_leave(const proto::GuestRecord& guest, const std::stri
 // A plan whose destinations have said that they could run their domains. It waits for a late host
 // only if some domain has no other.
 Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest request,
-                        Time deadline) {
+                        Time began) {
+  const Time deadline = began + kWaitForHosts;
   HostChecks& checks = survey.hosts();
   for (;;) {
     const uint64_t news = checks.news();
@@ -213,6 +235,8 @@ Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest 
       return lacks_hosts && !is_outdated ? !checks.is_asking() : !checks.awaits_prompt_answers();
     };
     co_await cluster.term.until(has_answers, deadline - now());
+    if (checks.news() == news || now() >= deadline)
+      co_await ask_nova_scheduler(cluster, plan, checks, began);
     for (const Plan::Step& step : plan.steps) {
       const api::PlannedMove& move = step.move;
       if (move.destination().empty() || checks.accepts(move.guest(), move.destination())) continue;
@@ -228,7 +252,7 @@ Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest 
 // the time is up becomes an obstacle.
 Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, PlanRequest request,
                                  Time began) {
-  Plan plan = co_await checked_plan(cluster, survey, request, began + kWaitForHosts);
+  Plan plan = co_await checked_plan(cluster, survey, request, began);
   for (;;) {
     const CopyComparison copies =
         co_await compare_copies(cluster, survey.hosts(), plan, began + kWaitForAnswers);
@@ -241,7 +265,7 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
       co_await sleep(kAskAgain);
       continue;
     }
-    plan = co_await checked_plan(cluster, survey, request, began + kWaitForHosts);
+    plan = co_await checked_plan(cluster, survey, request, began);
   }
 }
 
@@ -304,7 +328,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   questions.start(survey.take(drain, leaving(), /*patience=*/INFINITY));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
-  DefinitionList definitions;
+  ForeseenDefinitions definitions;
   if (drain.moves_definitions()) {
     questions.start([&]() -> Task<> {
       definitions =
@@ -345,7 +369,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   const auto clashes = [&](auto& each) {
     return running.contains({each.destination(), each.guest()});
   };
-  if (std::ranges::any_of(definitions, clashes))
+  if (std::ranges::any_of(definitions.list, clashes))
     definitions = co_await foresee_definitions(cluster, drain, running, began + kWaitForAnswers);
   for (auto& step : plan.steps) {
     if (step.cannot_move) stuck.insert(step.move.guest());
@@ -353,6 +377,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     if (guest != nullptr && guest->definition().has_libvirt() && step.move.refused().empty() &&
         survey.pause(step.move.guest()).has_hook())
       plan.totals.set_unasked_hooks(plan.totals.unasked_hooks() + 1);
+    if (guest != nullptr) step.move.set_disk_bytes(ledger::local_bytes_of(guest->definition()));
     *plan.totals.add_moves() = std::move(step.move);
   }
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
@@ -360,7 +385,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
   }
   plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
-  *plan.totals.mutable_definitions() = std::move(definitions);
+  definitions.add_traffic_to(plan.totals, cluster.records);
+  *plan.totals.mutable_definitions() = definitions.list;
   *plan.totals.mutable_gone() = gone_guests(cluster.records, drain);
   std::vector<std::string> staying = inactive_domains(cluster, drain);
   for (const api::Straggler& domain : plan.totals.definitions()) {
@@ -369,7 +395,10 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   }
   plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
   if (!is_routed(drain)) foresee_shutdowns(cluster, stuck, plan.totals);
-  if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
+  if (deadline_seconds > 0) {
+    judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
+    co_await confirm_cap_for_deadline(cluster, survey, request, definitions, plan.totals);
+  }
   if (deadline_seconds > 0 && !plan.totals.meets_deadline() &&
       plan.totals.deadline_obstacle().empty()) {
     request.drain.set_cap_bits_per_second(kNoCap);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/drain/plan.h"
+#include "control/plan/plan.h"
 
 namespace gangway::control {
 

@@ -68,6 +68,14 @@ bool FailingHosts::contains(const std::string& host, Time now) const {
   return hosts_.contains(host) && now < hosts_.at(host).until;
 }
 
+std::vector<std::string> FailingHosts::all(Time now) const {
+  std::vector<std::string> failing;
+  for (const auto& [name, host] : hosts_) {
+    if (contains(name, now)) failing.push_back(name);
+  }
+  return failing;
+}
+
 bool FailingHosts::has_hung(const std::string& host) const {
   return hosts_.contains(host) && hosts_.at(host).has_hung;
 }

@@ -22,6 +22,7 @@ class FailingHosts {
   void excuse(const std::string& host);
 
   bool contains(const std::string& host, Time now) const;
+  std::vector<std::string> all(Time now) const;
   bool has_hung(const std::string& host) const;  // at any time
 
  private:

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/cluster_view.h"
 #include "control/drain/retry_policy.h"
-#include "control/drain/stall_clock.h"
+#include "control/fleet/cluster_view.h"
+#include "control/state/stall_clock.h"
 
 namespace gangway::control {
 
@@ -30,7 +30,11 @@ struct LeavingGuest {
 
   // From the latest plan.
   std::string destination;  // empty if it has none
+  Time placed_at;           // since when it has had one
   double core_bytes = 0;
+  bool writes_fast = false;  // so much of `core_bytes` is for pages that it will send again
+  double write_bytes_per_second = 0;  // that its rounds put on the core
+  bool has_pages_there = false;       // from a staging, or from an earlier attempt
   double host_seconds = 0;
   double work = 0;
   std::string no_place;        // why it has none
@@ -49,14 +53,20 @@ struct LeavingGuest {
   proto::MoveOrder order;
   ClusterView::Reservation reservation;
   ClusterView::Reservation disk_reservation;  // and while it is moving
-  Overload::Slot slot;                        // likewise
-  Time ordered_at;
+  Time ordered_at;                            // likewise
+  float priority = 0;                         // likewise: see proto::OpenMove
   bool is_solo_retry = false;
   etcd::Revision group_rules = 0;  // under which the order was given
 
   // While it is moving.
   uint64_t move = 0;
   double share_left = 1;  // of its pages
+  double sent_bytes = 0;
+  double throttle = 0;  // these two as in api::MovingGuest
+  double writes_now = 0;
+  bool has_sent_cold_pages = false;
+  std::optional<Time> awaits_destination_since;  // to begin it
+  PaceMeter pace;
   // An order that would replace that move. It cannot be withdrawn, and lapses when the move ends.
   struct Redirect {
     proto::MoveOrder order;
@@ -74,10 +84,12 @@ struct LeavingGuest {
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void note_pause_unfit(const std::string& reason);  // empty if it fits
   std::string why_no_place() const;                  // and what an administrator can do about it
-  bool is_retry() const { return retry.attempts >= StallClock::kFreeAttempts; }
-  double bytes_left() const {
-    return stage == Stage::kMoving ? core_bytes * share_left : core_bytes;
+  bool awaits_plan() const {
+    return stage == Stage::kWaiting && destination.empty() && no_place.empty() &&
+           pause_unfit.empty() && !retry.given_up();
   }
+  bool is_retry() const { return retry.attempts >= StallClock::kFreeAttempts; }
+  double bytes_left() const;
   std::string refusal() const;  // why the drain would leave it behind if it ended now, or empty
 };
 

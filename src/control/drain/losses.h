@@ -1,37 +1,32 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
 
-class DrainState;
-
-// Finds the domains that go down during a drain, with a host at either end or in their moves. A
-// host that has lost its domains is as empty as one that they have left, so nothing else tells the
-// two apart. See proto/roster.proto. Loop only.
+// Finds the domains that go down during a drain, with a host at either end or in their moves, and
+// those of which nobody knows, since their new hosts have fallen silent. Loop only.
 class Losses {
  public:
-  explicit Losses(DrainState& state) : state_(state) {}
+  Losses(ClusterView& cluster, const proto::DrainRecord& drain)
+      : cluster_(cluster), drain_(drain) {}
 
-  void step(const Changes& changes);
+  // Asks the hosts that have taken the drain's domains whether they are still there. A host that
+  // has just lost power counts as live for some seconds.
+  Task<> ask_destinations();
+  void forget_answers() { answered_.clear(); }
+  std::string awaited_destination() const;  // it completes "it waits for"; empty if there is none
+
   void add_to(api::Drain& progress) const;
 
  private:
-  proto::Roster load(const std::string& host) const;
-  void look_at(const std::string& host);
-  Task<> store();
+  std::vector<const proto::MoveRecord*> arrivals() const;
+  bool is_silent(const std::string& host) const;
 
-  DrainState& state_;
-  std::map<std::string, proto::Roster> rosters_;  // by host
-  Names sources_;
-  Names unstored_;
-  SoleTask storing_;
+  ClusterView& cluster_;
+  const proto::DrainRecord& drain_;
+  std::map<std::string, bool> answered_;  // by the hosts that have been asked
 };
-
-// The drain's id, from the name of a record in Records::rosters.
-inline std::string drain_of_roster(const std::string& name) {
-  return name.substr(0, name.find('.'));
-}
 
 }  // namespace gangway::control

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/controllers/leader_case.h"
-#include "control/drain/stall_clock.h"
+#include "control/fleet/leader_case.h"
+#include "control/state/stall_clock.h"
 
 namespace gangway::control {
 

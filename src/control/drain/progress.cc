@@ -1,13 +1,14 @@
 #include "control/drain/progress.h"
 
-#include "control/controllers/uncommitted_moves.h"
 #include "control/drain/report.h"
 #include "control/nova/hooks.h"
+#include "control/recover/uncommitted_moves.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr size_t kMaxStragglers = 8;
+constexpr size_t kMaxMoving = 500;
 // The summary must fit in one record of the store.
 constexpr size_t kMaxRefusals = 2000;
 constexpr size_t kWholeRefusalBytes = 128 * kKiB;  // later ones are cut short
@@ -18,6 +19,12 @@ bool has_stalled(const DrainState& state) {
   return state.record.state() == proto::DrainRecord::CLOSING;
 }
 
+double seconds_open(const DrainState& state, const LeavingGuest& entry) {
+  const auto* guest = state.cluster.ledger.guests.find(entry.name);
+  if (guest == nullptr || !guest->has_move()) return 0;
+  return std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3;
+}
+
 api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
   api::Straggler straggler;
   straggler.set_guest(entry.name);
@@ -26,10 +33,7 @@ api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
   straggler.set_reason(entry.retry.last_failure);
   if (entry.stage == Stage::kMoving) {
     straggler.set_destination(entry.destination);
-    const auto* guest = state.cluster.ledger.guests.find(entry.name);
-    if (guest != nullptr && guest->has_move()) {
-      straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
-    }
+    straggler.set_seconds(seconds_open(state, entry));
   } else if (auto held = state.cluster.why_held_on_host(entry.name, entry.source); !held.empty()) {
     straggler.set_reason(std::move(held));
   } else if (entry.stage == Stage::kOrdered && !straggler.reason().empty()) {
@@ -152,12 +156,54 @@ void add_guests(const DrainState& state, api::Drain& progress) {
   progress.mutable_stragglers()->Add(stragglers.begin(), stragglers.end());
 }
 
+void add_moving_guests(const DrainState& state, api::Drain& progress) {
+  std::vector<api::MovingGuest> all;
+  for (const LeavingGuest* entry : state.moving) {
+    api::MovingGuest& moving = all.emplace_back();
+    moving.set_guest(entry->name);
+    moving.set_tenant(entry->definition.tenant());
+    moving.set_source(entry->source);
+    moving.set_destination(entry->destination);
+    moving.set_seconds(seconds_open(state, *entry));
+    moving.set_share_sent(1 - entry->share_left);
+    moving.set_write_bytes_per_second(entry->writes_now);
+    moving.set_throttle(entry->throttle);
+  }
+  progress.mutable_moves()->set_throttled(
+      std::ranges::count_if(all, [](const auto& each) { return each.throttle() > 0; }));
+  std::ranges::sort(all, {}, [](const api::MovingGuest& each) {
+    return std::tuple<double, double, const std::string&>(-each.throttle(), -each.seconds(),
+                                                          each.guest());
+  });
+  all.resize(std::min(all.size(), kMaxMoving));
+  progress.mutable_moving()->Add(all.begin(), all.end());
+}
+
+// The ledger gets a move's statistics only once that has ended.
+void add_open_moves(const DrainState& state, api::Drain& progress) {
+  api::Savings& savings = *progress.mutable_savings();
+  for (const auto& [id, sent] : state.sent) {
+    const proto::MoveRecord* move = state.cluster.ledger.moves.find(ledger::move_name(id));
+    if (move != nullptr && move->has_stats()) continue;
+    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), sent.slowdown));
+    const uint64_t counted = move != nullptr ? pages_of(*move).wire_bytes() : 0;
+    const uint64_t more = sent.bytes - std::min(sent.bytes, counted);
+    if (move == nullptr) savings.set_open_bytes(savings.open_bytes() + more);
+    if (move != nullptr && move->outcome() != proto::MoveRecord::COMMITTED)
+      savings.set_retried_bytes(savings.retried_bytes() + more);
+    savings.set_wire_bytes(savings.wire_bytes() + more);
+    progress.mutable_pages()->set_wire_bytes(savings.wire_bytes());
+  }
+}
+
 }  // namespace
 
 api::Drain progress_of(const DrainState& state, const proto::DrainRecord& current) {
   api::Drain progress = summarise(state.cluster.records, current);
   if (state.closing.is_running()) progress.set_state(proto::DrainRecord::CLOSING);
   add_guests(state, progress);
+  add_moving_guests(state, progress);
+  add_open_moves(state, progress);
   state.losses.add_to(progress);
   for (const auto& [name, pages] : state.off_rack_pages) {
     progress.set_pages_off_rack(progress.pages_off_rack() + pages);

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "ledger/rules/staging.h"
+
 namespace gangway::control {
 namespace {
 
@@ -14,18 +16,6 @@ constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
 constexpr Duration kRefreshAgain = 20s;
 constexpr size_t kWorthCorrecting = 30;  // guests for each destination
-
-// A late pause is no fault of the destination, which has all of that domain's pages in its cache.
-bool should_go_back(const DrainState& state, const LeavingGuest& entry, const std::string& rack) {
-  const ClusterView& cluster = state.cluster;
-  const std::string& host = entry.retry.last_destination;
-  return entry.is_domain && entry.retry.overruns > 0 &&
-         entry.retry.overruns == entry.retry.attempts && !rack.empty() &&
-         rack == cluster.records.rack_of(host) && cluster.takes_guests(host) &&
-         !cluster.racks.is_slow(host) && cluster.fits(entry.definition, host) &&
-         cluster.has_disks_for(host, 1, state.survey.content(entry.definition)->disk_bytes()) &&
-         state.survey.hosts().accepts(entry.name, host);
-}
 
 }  // namespace
 
@@ -107,8 +97,7 @@ bool Replanner::is_worth_correcting() const {
   // Estimates drift from the truth, so racks that must finish together need correcting. But how far
   // the open moves have come is a guess, which in a small drain errs by more than the drift.
   const size_t waiting = state_.count(Stage::kWaiting);
-  if (waiting >= kWorthCorrecting * last_.destination_caps.size() && waiting <= last_.waiting / 2)
-    return true;
+  if (waiting >= kWorthCorrecting * last_.destinations && waiting <= last_.waiting / 2) return true;
   // A guest that was deleted, or restarted elsewhere, has not taken the place that it was given.
   const bool may_have_room = state_.guest_changes != last_.guest_changes && !state_.has_moves();
   return last_.left_out > 0 && (may_have_room || now() >= next_plan_ + kLookForRoomAgain);
@@ -157,7 +146,8 @@ PlanRequest Replanner::plan_request() const {
       request.underway.push_back({name, entry.destination, entry.bytes_left()});
     } else if (entry.stage == Stage::kWaiting && !entry.retry.given_up()) {
       request.waiting.push_back({name, cluster_.records.rack_of(entry.retry.last_destination),
-                                 entry.retry.hosts_to_avoid(), entry.retry.failed_hosts()});
+                                 entry.retry.hosts_to_avoid(), entry.retry.failed_hosts(),
+                                 entry.retry.host_to_return_to()});
     }
   }
   return request;
@@ -179,10 +169,8 @@ void Replanner::adopt(const Plan& plan) {
     source.queue.remove_if(
         [](const LeavingGuest* entry) { return entry->stage != Stage::kOrdered; });
   }
-  last_.destination_caps.clear();
-  for (const auto& uplink : plan.totals.uplinks()) {
-    if (uplink.bytes_in() > 0) last_.destination_caps.push_back(uplink.cap_bits_per_second());
-  }
+  last_.destinations = std::ranges::count_if(
+      plan.totals.uplinks(), [](const auto& uplink) { return uplink.bytes_in() > 0; });
   last_.left_out = 0;
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
@@ -193,10 +181,17 @@ void Replanner::adopt(const Plan& plan) {
       if (entry.stage != Stage::kWaiting || entry.retry.last_destination.empty() == retries)
         continue;
       ++planned;
-      entry.destination = should_go_back(state_, entry, move.destination_rack())
-                              ? entry.retry.last_destination
-                              : move.destination();
+      if (entry.destination.empty()) entry.placed_at = now();
+      entry.destination = move.destination();
+      entry.has_pages_there =
+          entry.destination == entry.retry.host_to_return_to() ||
+          entry.destination ==
+              ledger::staged_guest(state_.record.staging(), entry.name).destination();
       entry.core_bytes = move.core_bytes();
+      entry.writes_fast = !move.throttled().empty() && move.core_bytes() > 0;
+      entry.write_bytes_per_second =
+          move.core_bytes() > 0 ? state_.survey.content(entry.definition)->write_bytes_per_second()
+                                : 0;
       entry.host_seconds = host_seconds;
       entry.work = work;
       entry.note_pause_unfit(pause_unfit ? move.refused() : "");

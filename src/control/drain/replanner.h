@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/drain/drain_state.h"
-#include "control/drain/plan.h"
+#include "control/plan/plan.h"
 
 namespace gangway::control {
 
@@ -17,7 +17,6 @@ class Replanner {
 
   bool has_started() const { return last_.waiting > 0; }
   bool awaits_survey() const;
-  const std::vector<uint64_t>& destination_caps() const { return last_.destination_caps; }
 
  private:
   bool knows_enough();
@@ -43,8 +42,8 @@ class Replanner {
   struct LastPlan {
     size_t waiting = 0;  // these two as it began
     uint64_t guest_changes = 0;
-    size_t left_out = 0;                     // guests for which it found no place
-    std::vector<uint64_t> destination_caps;  // of the racks that it fills
+    size_t left_out = 0;      // guests for which it found no place
+    size_t destinations = 0;  // the racks that it fills
   };
   LastPlan last_;
   Time next_plan_;

@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "control/drain/inactive_domains.h"
-#include "control/drain/routes.h"
-#include "control/staging/record.h"
+#include "control/fleet/inactive_domains.h"
+#include "control/state/routes.h"
+#include "control/state/staging_record.h"
 
 namespace gangway::control {
 namespace {
@@ -83,7 +83,7 @@ void add_pauses(const Records& records, api::Drain& progress) {
 // A domain's move also covers its display's memory and its firmware. Those are mostly zeros, and to
 // count them as saved would make the shares of its memory add up to more than the whole.
 uint64_t count_zeros_beside_memory(const proto::MoveRecord& move) {
-  const proto::PageCounts& pages = move.stats().pages();
+  const proto::PageCounts& pages = pages_of(move);
   const uint64_t all = pages.zero() + pages.offered();
   const uint64_t own =
       move.domain().definition().memory_bytes() / kPageSize + pages.offered_again();
@@ -99,7 +99,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();
     totals.set_without_stats(totals.without_stats() + !move.has_stats());
-    add_counts(*progress.mutable_pages(), stats.pages());
+    add_counts(*progress.mutable_pages(), pages_of(move));
     const proto::PauseStats& pause = stats.pause();
     if (move.outcome() == proto::MoveRecord::REDIRECTED) {
       totals.set_redirected(totals.redirected() + 1);
@@ -111,7 +111,7 @@ void add_moves(const Records& records, api::Drain& progress) {
                                (move.abort_cause() == proto::MoveRecord::DEVICE_WROTE));
       continue;
     }
-    add_counts(committed, stats.pages());
+    add_counts(committed, pages_of(move));
     totals.set_committed(totals.committed() + 1);
     totals.set_read_in_full(totals.read_in_full() +
                             (pause.source().read_all() || pause.destination().read_all()));
@@ -127,7 +127,7 @@ void add_moves(const Records& records, api::Drain& progress) {
 
 std::vector<const proto::EventRecord*> restarts_in(const Records& records, const std::string& id) {
   std::vector<const proto::EventRecord*> restarts;
-  for (const auto& [name, stored] : records.events.all()) {
+  for (const auto& [name, stored] : records.events.readable()) {
     const proto::EventRecord& event = stored.record;
     if (event.drain() == id && (event.kind() == kRestored || event.kind() == kRebooted)) {
       restarts.push_back(&event);
@@ -140,7 +140,28 @@ std::vector<const proto::EventRecord*> restarts_in(const Records& records, const
   return restarts;
 }
 
+api::SlowedGuest describe_slowed(const Records& records, const proto::MoveRecord& move) {
+  const proto::MoveStats& stats = move.stats();
+  const proto::GuestRecord* emulated = records.ledger.guests.find(move.guest());
+  api::SlowedGuest slowed;
+  slowed.set_guest(move.guest());
+  slowed.set_tenant(move.has_domain() || emulated == nullptr ? move.domain().definition().tenant()
+                                                             : emulated->definition().tenant());
+  slowed.set_move(move.id());
+  slowed.set_from_unix_ms(stats.throttled_from_unix_ms());
+  slowed.set_until_unix_ms(stats.throttled_until_unix_ms());
+  slowed.set_seconds(stats.throttled_us() / 1e6);
+  slowed.set_throttle(stats.throttled());
+  slowed.set_slowdown(stats.slowdown());
+  slowed.set_reason(stats.throttle_reason());
+  return slowed;
+}
+
 }  // namespace
+
+const proto::PageCounts& pages_of(const proto::MoveRecord& move) {
+  return move.has_stats() ? move.stats().pages() : move.received();
+}
 
 void add_counts(google::protobuf::Message& sum, const google::protobuf::Message& more) {
   const auto* fields = sum.GetReflection();
@@ -163,10 +184,12 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_kind(drain.kind());
   for (std::string& subject : subjects_of(drain)) progress.add_places(std::move(subject));
   progress.set_trial(drain.has_trial());
-  *progress.mutable_to() = drain.targets().empty() ? drain.to() : drain.targets();
+  *progress.mutable_to() = destinations_of(drain);
+  *progress.mutable_first() = drain.first();
   if (drain.has_staging()) *progress.mutable_staged() = summarise_staging(records, drain);
   progress.set_cap_bits_per_second(drain.cap_bits_per_second());
   progress.set_max_pause_us(drain.gang().max_pause_us());
+  if (drain.gang().has_max_slowdown()) progress.set_max_slowdown(drain.gang().max_slowdown());
   progress.set_dedup(drain.gang().dedup());
   progress.set_cpu_cores(drain.gang().cpu_cores());
   progress.set_compress(drain.gang().compress());
@@ -228,9 +251,13 @@ api::Report make_report(const Records& records, api::Drain progress) {
   for (const auto& name : records.moves_of(progress.id())) {
     proto::MoveRecord& move = *report.add_moves() = *records.ledger.moves.find(name);
     move.set_known_pause_us(pause_us_of(move));
+    if (move.has_stats()) move.clear_received();
     if (move.outcome() == proto::MoveRecord::COMMITTED)
       move.set_abort_cause(proto::MoveRecord::NOT_ABORTED);
+    if (move.stats().throttled() > 0) *report.add_slowed() = describe_slowed(records, move);
   }
+  std::sort(report.mutable_slowed()->pointer_begin(), report.mutable_slowed()->pointer_end(),
+            [](const auto* a, const auto* b) { return a->from_unix_ms() < b->from_unix_ms(); });
   std::sort(
       report.mutable_moves()->pointer_begin(), report.mutable_moves()->pointer_end(),
       [](const auto* a, const auto* b) { return a->decided_unix_ms() < b->decided_unix_ms(); });

@@ -1,11 +1,14 @@
 #pragma once
 
-#include "control/drain/safety.h"
+#include "control/safety/safety.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
 
 // For two messages of one type that has only counts.
+// What became of a decided move's pages, by all that the ledger has.
+const proto::PageCounts& pages_of(const proto::MoveRecord& move);
+
 void add_counts(google::protobuf::Message& sum, const google::protobuf::Message& more);
 
 // Returns what the ledger alone knows of an open drain: its settings, and sums over its decided
@@ -24,8 +27,5 @@ bool has_news_since_start_of(const Records& records, const std::string& drain,
                              const std::string& later);
 
 api::Report make_report(const Records& records, api::Drain progress);
-
-// Why a drain has given up: see StallClock::kLimit.
-constexpr std::string_view kStalled = "the drain made no progress for 2 min";
 
 }  // namespace gangway::control

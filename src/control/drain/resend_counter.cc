@@ -1,5 +1,7 @@
 #include "control/drain/resend_counter.h"
 
+#include "page/chunk.h"
+
 namespace gangway::control {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kTallyRetryPeriod = 30s;
 const proto::HostRecord& last_record_of(const GangHistory& gang, const std::string& host) {
   const auto& hosts = gang.cluster.ledger.hosts;
   const auto& replaced = value_at(hosts.unreadable(), host).replaced;
-  return replaced ? *replaced : value_at(hosts.all(), host).record;
+  return replaced ? *replaced : value_at(hosts.readable(), host).record;
 }
 
 bool may_be_in(const GangHistory& gang, const std::string& rack, const std::string& host) {
@@ -30,6 +32,16 @@ std::vector<const proto::MoveRecord*> all_moves(const GangHistory& gang) {
   return moves;
 }
 
+// Those of shut-off domains send no pages, but may send chunks.
+std::vector<const proto::MoveRecord*> moves_that_send(const GangHistory& gang) {
+  std::vector<const proto::MoveRecord*> moves = all_moves(gang);
+  for (const std::string& name : gang.cluster.records.moves_of(definitions_of(gang.id()))) {
+    const proto::MoveRecord* move = gang.cluster.ledger.moves.find(name);
+    if (!move->domain().definition().libvirt().local_files().empty()) moves.push_back(move);
+  }
+  return moves;
+}
+
 // An earlier round may have sent any guest's pages into any rack that the staging has entered.
 Names staging_sources(const GangHistory& gang, const std::string& rack) {
   const proto::Staging& staging = gang.record.staging();
@@ -43,7 +55,7 @@ Names staging_sources(const GangHistory& gang, const std::string& rack) {
 Names entered_racks(const GangHistory& gang) {
   Names racks = gang.entered;
   racks.erase("");
-  for (const proto::MoveRecord* move : all_moves(gang)) {
+  for (const proto::MoveRecord* move : moves_that_send(gang)) {
     const std::string& host = move->destination();
     if (const std::string& rack = last_record_of(gang, host).rack(); !rack.empty()) {
       racks.insert(rack);
@@ -104,7 +116,9 @@ bool may_have_resent(const GangHistory& gang) {
 // from the coordinator alone, so its sources are asked.
 proto::CountResends count_request_for(const GangHistory& gang, const std::string& rack) {
   Names sources = staging_sources(gang, rack);
-  for (const proto::MoveRecord* move : moves_into(gang, rack)) sources.insert(move->source());
+  for (const proto::MoveRecord* move : moves_that_send(gang)) {
+    if (may_be_in(gang, rack, move->destination())) sources.insert(move->source());
+  }
   proto::CountResends request;
   request.set_gang(gang.id());
   for (const std::string& name : sources) {
@@ -163,6 +177,11 @@ Task<> count_in_rack(const GangHistory& gang, std::string rack, api::Drain& summ
       // A host that has come back meanwhile may know of more.
       if (gang.cluster.racks.last_failure_at(rack) > asked && now() < give_up) continue;
       for (const auto& [cause, pages] : reply.resent()) {
+        if (cause == page::kResentChunks) {
+          summary.mutable_pages()->set_disk_bytes_resent(summary.pages().disk_bytes_resent() +
+                                                         pages * page::kChunkBytes);
+          continue;
+        }
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
       }
@@ -189,6 +208,15 @@ Task<api::Drain> count_resends(GangHistory gang) {
     co_await counting.join();
   }
   co_return resends;
+}
+
+// Moves count only the chunks that the index remembers, and the sources' records only those of
+// sources that answer.
+void add_resends(const api::Drain& resends, api::Drain& summary) {
+  const uint64_t by_moves = summary.pages().disk_bytes_resent();
+  summary.MergeFrom(resends);
+  if (by_moves > summary.pages().disk_bytes_resent())
+    summary.mutable_pages()->set_disk_bytes_resent(by_moves);
 }
 
 }  // namespace gangway::control

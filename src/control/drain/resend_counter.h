@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 
 namespace gangway::control {
 
@@ -18,5 +18,6 @@ struct GangHistory {
 // Counts the pages that a gang sent into a rack more than once, by asking each rack that it
 // entered. It returns a summary that has only the fields about resends. Loop only.
 Task<api::Drain> count_resends(GangHistory gang);
+void add_resends(const api::Drain& resends, api::Drain& summary);  // which has its moves' counts
 
 }  // namespace gangway::control

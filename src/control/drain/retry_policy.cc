@@ -7,6 +7,7 @@ constexpr uint32_t kMaxOverruns = 5;
 constexpr uint32_t kMaxDeviceWrites = 6;     // each has cost the guest a pause
 constexpr uint32_t kMaxUndoneHandovers = 3;  // the same, and each has reset the StallClock
 constexpr uint32_t kMaxAttempts = 50;
+constexpr uint32_t kMaxTooFast = 2;  // each has slowed the guest for many seconds
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kMaxBackoff = 4s;
 constexpr Duration kBackoffBetweenHosts = 1s;  // so that all attempts fit in StallClock::kLimit
@@ -29,6 +30,8 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   bool avoid = false;
   if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
+  } else if (move.abort_cause() == proto::MoveRecord::SLOWDOWN) {
+    ++too_fast;
   } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || was_undone ||
              (!device_wrote && std::exchange(has_had_fault_, true))) {
     if (!has(failed_hosts_, move.destination()))
@@ -67,7 +70,7 @@ uint32_t RetryPolicy::stops_in_vain() const {
 
 void RetryPolicy::reset_overruns() {
   if (attempts >= kMaxAttempts) return;
-  overruns = solo_retries_ = solo_failures_ = 0;
+  overruns = too_fast = solo_retries_ = solo_failures_ = 0;
   stops_.clear();
   moves_without_stats_.clear();
   not_before = std::min(not_before, now() + kMaxBackoff);
@@ -82,19 +85,21 @@ Names RetryPolicy::hosts_to_avoid() const {
 }
 
 bool RetryPolicy::needs_solo_retry() const {
-  return overruns >= kMaxOverruns || attempts >= kMaxAttempts;
+  return overruns >= kMaxOverruns || too_fast > 0 || attempts >= kMaxAttempts;
 }
 
 bool RetryPolicy::given_up() const {
-  return is_unmovable_ || solo_failures_ >= kSoloRetryDelays.size() ||
+  return is_unmovable_ || too_fast >= kMaxTooFast || solo_failures_ >= kSoloRetryDelays.size() ||
          stops_in_vain() >= kMaxStopsInVain;
 }
 
 std::string RetryPolicy::why_given_up() const {
-  if (is_unmovable_) return last_failure.empty() ? "its host gave no reason" : last_failure;
+  if (is_unmovable_ || too_fast >= kMaxTooFast)
+    return last_failure.empty() ? "its host gave no reason" : last_failure;
   if (stops_in_vain() >= kMaxStopsInVain) {
     return fmt::format(
-        "it was stopped in vain {} times; repeat the command once its hosts are less busy, or with "
+        "it was stopped in vain {} times, since its switchover did not finish, and it runs on at "
+        "its source; repeat the command once its hosts are less busy, or with "
         "a longer --max-pause ({})",
         stops_in_vain(), last_failure);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/records.h"
+#include "control/state/records.h"
 
 namespace gangway::control {
 
@@ -11,7 +11,8 @@ namespace gangway::control {
 // alone, after ever longer delays. The drain gives up after three such failures in a row, if there
 // was no sign of trouble during them or between them. It gives up at once if the source says that
 // no move could succeed, and after a few attempts if the guest's devices keep writing as they are
-// loaded, or its handovers keep being undone.
+// loaded, or its handovers keep being undone. A guest that writes too fast for its limit on
+// slowdown gets one more attempt, alone.
 //
 // A domain is stopped in vain three times at most. Its last stop waits for calm hosts.
 class RetryPolicy {
@@ -25,6 +26,10 @@ class RetryPolicy {
   // Each host, as often as it has counted as failed. A plan tries the others first, however long
   // ago that was.
   const std::vector<std::string>& failed_hosts() const { return failed_hosts_; }
+  // The host of its last attempt, which has many of its pages; or empty if that host has failed it.
+  std::string host_to_return_to() const {
+    return has(failed_hosts_, last_destination) ? "" : last_destination;
+  }
   // For each move of a domain that has ended without a commit, and again once it has its stats.
   void note_stops(const proto::MoveRecord& move);
   const std::set<uint64_t>& moves_without_stats() const { return moves_without_stats_; }
@@ -38,6 +43,7 @@ class RetryPolicy {
 
   uint32_t attempts = 0;
   uint32_t overruns = 0;
+  uint32_t too_fast = 0;  // attempts at which it wrote too fast for its limit on slowdown
   std::string last_failure;
   std::string last_destination;
   Time failed_at;

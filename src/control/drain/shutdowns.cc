@@ -1,7 +1,7 @@
 #include "control/drain/shutdowns.h"
 
-#include "control/drain/safety.h"
-#include "control/requests/guest_state.h"
+#include "control/recover/guest_state.h"
+#include "control/safety/safety.h"
 
 namespace gangway::control {
 namespace {
@@ -15,18 +15,6 @@ constexpr Duration kRetryInterval = 1s;
 constexpr Duration kPatience = 5min;  // as libvirt-guests has by default
 
 }  // namespace
-
-bool may_be_shut_down(const ClusterView& cluster, const std::string& guest) {
-  const Records& records = cluster.records;
-  const proto::GuestRecord* record = records.guest(guest);
-  if (record == nullptr || record->has_move() || record->has_uncommitted()) return false;
-  const proto::GuestDefinition& definition = record->definition();
-  return definition.has_libvirt() && definition.libvirt().manager().empty() &&
-         definition.tenant() != definition.libvirt().uuid() &&  // invalid labels may hide a manager
-         !definition.libvirt().is_transient() &&                // it could not be started again
-         value_at(records.groups.all(), definition.group()).record.shut_down() &&
-         describe_guest(cluster, *record).state() != "suspended";  // it would not see the button
-}
 
 Names Shutdowns::staying() const {
   Names guests;
@@ -140,7 +128,7 @@ Task<> Shutdowns::log(std::string kind, std::string guest, std::string text) {
 void Shutdowns::add_to(api::Drain& summary) const {
   const Records& records = state_.cluster.records;
   Names named;
-  for (const auto& [name, stored] : records.events.all()) {
+  for (const auto& [name, stored] : records.events.readable()) {
     const proto::EventRecord& event = stored.record;
     if (event.drain() != state_.id() || event.kind() != kEvent || event.by_host() ||
         records.guest(event.subject()) != nullptr || !named.insert(event.subject()).second) {

@@ -4,9 +4,6 @@
 
 namespace gangway::control {
 
-// Whether the guest's group would have it shut down, rather than let it stay on a drained host.
-bool may_be_shut_down(const ClusterView& cluster, const std::string& guest);
-
 // Asks the domains that a drain would leave behind to shut down. All of them must allow that, each
 // must have a lasting obstacle, and the drain must be safe without them. It forces none, and starts
 // none again. Loop only.

@@ -2,6 +2,7 @@
 
 #include "control/drain/progress.h"
 #include "control/drain/report.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -29,7 +30,7 @@ Names workers_of(const proto::GuestRecord& guest) {
 // A new term always has the time to ask the hosts once.
 Watchdog::Watchdog(DrainState& state) : state_(state) {
   const proto::StallRecord* stall = cluster_.records.stalls.find(state_.id());
-  if (stall == nullptr || stall->commits() != count_commits()) return;
+  if (stall == nullptr || stall->commits() != count_moves(proto::MoveRecord::COMMITTED)) return;
   state_.stall.inherit(
       std::min<uint64_t>(stall->stalled_ms(), (StallClock::kLimit - kAskInterval) / 1ms) * 1ms);
 }
@@ -56,6 +57,8 @@ void Watchdog::observe() {
     results_.restart(now());
   }
 
+  const uint64_t aborts = count_moves(proto::MoveRecord::ABORTED);
+  if (aborts > std::exchange(aborts_, aborts)) state_.stall.note_abort();
   const Guests awaited = awaited_guests();
   state_.stall.tick(now(), moves_among(awaited));
   await_results(awaited);
@@ -76,7 +79,8 @@ void Watchdog::await_results(const Guests& guests) {
   uint64_t bytes = 0, cap = state_.record.cap_bits_per_second();
   for (const proto::GuestRecord* guest : guests) {
     const Names workers = workers_of(*guest);
-    if (!workers.empty()) bytes += guest->definition().memory_bytes();
+    if (!workers.empty())
+      bytes += guest->definition().memory_bytes() + ledger::local_bytes_of(guest->definition());
     for (const std::string& host : workers) working_racks_.insert(cluster_.records.rack_of(host));
   }
   for (const std::string& rack : working_racks_) cap = cluster_.records.cap_within(rack, cap);
@@ -87,20 +91,20 @@ bool Watchdog::is_overdue() const {
   return results_.is_overdue() && state_.stall.stalled_for() < LeaderCase::kPatienceWithOrders;
 }
 
-uint64_t Watchdog::count_commits() const {
+uint64_t Watchdog::count_moves(proto::MoveRecord::Outcome outcome) const {
   return std::ranges::count_if(cluster_.records.moves_of(state_.id()), [&](const auto& name) {
-    return cluster_.ledger.moves.find(name)->outcome() == proto::MoveRecord::COMMITTED;
+    return cluster_.ledger.moves.find(name)->outcome() == outcome;
   });
 }
 
 void Watchdog::store_stall() {
   const auto& stalls = cluster_.records.stalls;
   const Duration stalled = state_.stall.stalled_for();
-  const uint64_t stored_ms = value_at(stalls.all(), state_.id()).record.stalled_ms();
+  const uint64_t stored_ms = value_at(stalls.readable(), state_.id()).record.stalled_ms();
   if (std::cmp_equal(stalled / kStoreInterval, stored_ms / (kStoreInterval / 1ms))) return;
   proto::StallRecord stall;
   stall.set_stalled_ms(stalled / 1ms);
-  stall.set_commits(count_commits());
+  stall.set_commits(count_moves(proto::MoveRecord::COMMITTED));
   etcd::Transaction transaction;
   stalls.renew(transaction, state_.id(), stall);
   const auto write = [this, transaction]() -> Task<> {
@@ -197,6 +201,14 @@ std::map<std::string, proto::AskLastWork> Watchdog::questions_about(const Guests
         add(question.mutable_only()->mutable_gangs(), gang);
     }
   }
+  // A source may take minutes to get an instance's local disks ready, before its move has a record.
+  for (const auto& [uuid, stored] : cluster_.ledger.nova.readable()) {
+    const proto::NovaMigration& migration = stored.record;
+    if (migration.drain() != state_.id() || !cluster_.racks.live(migration.source())) continue;
+    proto::AskLastWork& question = questions[cluster_.records.rack_of(migration.source())];
+    add(question.mutable_hosts(), migration.source());
+    add(question.mutable_only()->mutable_guests(), migration.guest());
+  }
   return questions;
 }
 
@@ -211,7 +223,7 @@ Task<> ask_for_work(ClusterView& cluster, std::map<std::string, proto::AskLastWo
 
 // In this state the ledger opens no move, and the coordinator aborts those that are open.
 Task<> Watchdog::give_up() {
-  const auto& [stored, revision] = value_at(cluster_.ledger.drains.all(), state_.id());
+  const auto& [stored, revision] = value_at(cluster_.ledger.drains.readable(), state_.id());
   if (revision == 0 || stored.state() != proto::DrainRecord::RUNNING) co_return;
   proto::DrainRecord record = stored;
   record.set_state(proto::DrainRecord::CLOSING);

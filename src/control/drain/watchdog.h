@@ -27,7 +27,7 @@ class Watchdog {
   StallClock::Moves moves_among(const Guests& guests) const;
   void await_results(const Guests& guests);
   std::map<std::string, proto::AskLastWork> questions_about(const Guests& guests) const;
-  uint64_t count_commits() const;
+  uint64_t count_moves(proto::MoveRecord::Outcome outcome) const;
   void store_stall();
   Task<> give_up();
 
@@ -39,6 +39,7 @@ class Watchdog {
   Time next_question_;
   std::pair<size_t, size_t> things_left_;
   size_t handed_over_ = 0;
+  uint64_t aborts_ = count_moves(proto::MoveRecord::ABORTED);
   double shares_sent_ = 0;  // by the open moves
   SoleTask giving_up_, storing_;
 };

@@ -22,6 +22,27 @@ Task<> NovaCapacity::refresh(std::vector<std::string> guests) {
   if (failure) next_try_ = now() + kFresh;
 }
 
+void NovaCapacity::forget_error(const std::string& host, const std::string& uuid) {
+  if (value_at(value_at(sources, host).servers, uuid).status == "ERROR")
+    sources[host].fetched = Time::min();
+}
+
+const nova::ComputeService& NovaCapacity::service_of(const std::string& host) const {
+  return value_at(services, cluster_.inventory.listing(host).nova.host());
+}
+
+const nova::Provider& NovaCapacity::provider_of(const std::string& host) const {
+  return value_at(with_memory, value_at(providers, cluster_.inventory.listing(host).nova.node()));
+}
+
+bool NovaCapacity::is_alike(const std::string& host, const std::string& other) const {
+  const auto kind_of = [&](const std::string& each) {
+    return std::tie(value_at(aggregates, cluster_.inventory.listing(each).nova.host()),
+                    provider_of(each).traits);
+  };
+  return kind_of(host) == kind_of(other);
+}
+
 Task<> NovaCapacity::fetch_fleet() {
   const Time began = now();
   TaskGroup calls;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 #include "nova/cloud.h"
 
 namespace gangway::control {
@@ -13,7 +13,14 @@ class NovaCapacity {
 
   // Fetches what is too old for a plan of these guests, or sets `error`.
   Task<> refresh(std::vector<std::string> guests);
-  void forget_free() { outdated_at_ = now(); }  // an allocation has ended
+  void forget_free() { outdated_at_ = now(); }                          // an allocation has ended
+  void forget_error(const std::string& host, const std::string& uuid);  // it may have been undone
+
+  // These take Gangway's names of hosts.
+  const nova::ComputeService& service_of(const std::string& host) const;
+  const nova::Provider& provider_of(const std::string& host) const;
+  // Whether they have the same aggregates and traits, by which most of the scheduler's filters go.
+  bool is_alike(const std::string& host, const std::string& other) const;
 
   struct Source {
     Time fetched = Time::min();

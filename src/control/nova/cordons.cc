@@ -18,7 +18,7 @@ std::string cordon_of(const nova::ComputeService& service) {
 Names hosts_with_namesakes(const ClusterView& cluster) {
   std::map<std::string_view, std::string> named;
   Names found;
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
     const std::string& name = cluster.inventory.listing(host).nova.host();
     if (name.empty() || !cluster.racks.live(host)) continue;
     if (const auto [first, is_new] = named.try_emplace(name, host); !is_new)
@@ -38,7 +38,7 @@ void NovaCordons::step(const Changes& changes) {
   if (!cluster_.is_polled() || !telling_.is_due() || now() < next_comparison_) return;
   next_comparison_ = now() + kRest;
   const auto lags = [&](const auto& host) { return lags_at(host.first); };
-  if (now() < next_look_ && std::ranges::none_of(cluster_.ledger.hosts.all(), lags)) return;
+  if (now() < next_look_ && std::ranges::none_of(cluster_.ledger.hosts.readable(), lags)) return;
   next_look_ = now() + kLookAgain;
   cluster_.term.start("telling Nova of the cordons", telling_.run(0s, [this]() -> Task<> {
     const auto error = co_await try_await(tell_nova());
@@ -54,7 +54,7 @@ Task<> NovaCordons::tell_nova() {
   const Names doubtful = hosts_with_namesakes(cluster_);
   Names cordoned;
   std::vector<std::pair<std::string, std::string>> changes;  // a service, and its reason if any
-  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster_.ledger.hosts.readable()) {
     const std::string& name = cluster_.inventory.listing(host).nova.host();
     if (name.empty() || !cluster_.records.cordoned(host)) continue;
     cordoned.insert(host);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 #include "nova/cloud.h"
 
 namespace gangway::control {

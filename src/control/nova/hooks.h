@@ -2,18 +2,12 @@
 // these costs a test of a pointer. Loop only.
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 #include "proto/doctor.pb.h"
 
 namespace gangway::control {
 
-class DrainState;
-
 void step_nova(ClusterView& cluster, const Changes& changes);
-
-// Has Nova prepare the next few moves of a drain, and withdraws what its plan no longer wants. It
-// sets each LeavingGuest::manager, and so comes before the dispatcher in each step.
-void ask_nova_ahead(DrainState& state);
 
 // What Nova has yet to do before that drain's hosts may be switched off. It completes "it waits
 // for", or is empty.

@@ -1,7 +1,7 @@
 #include "control/nova/limits.h"
 
-#include "control/drain/routes.h"
 #include "control/nova/nova.h"
+#include "control/state/routes.h"
 #include "ledger/rules/domains.h"
 #include "placement/room.h"
 
@@ -61,9 +61,10 @@ NovaLimits::Refusal NovaLimits::refusal_of(const proto::GuestRecord& guest,
   const std::string& source = cluster_.inventory.listing(guest.owner()).nova.host();
   const auto& servers = value_at(known.sources, guest.owner()).servers;
   const auto server = servers.contains(uuid) ? std::optional(servers.at(uuid)) : std::nullopt;
-  // Nova names an instance's host only some seconds after a migration.
+  // Nova names an instance's host only some seconds after a migration, and the driver may be about
+  // to undo an ERROR that one has caused.
   if (std::string reason = why_nova_keeps(server, source); !reason.empty())
-    return {std::move(reason), !server};
+    return {std::move(reason), !server || cluster_.nova->migration_of(guest.definition().name())};
   if (!value_at(known.services, source).is_up)
     return {"Nova has the compute service of its host as down", true};
   if (const auto number = known.group_of.find(uuid); number != known.group_of.end()) {
@@ -88,8 +89,7 @@ NovaLimits::Refusal NovaLimits::refusal_of(const proto::GuestRecord& guest,
 }
 
 const std::string& NovaLimits::zone_of(const std::string& host) const {
-  return value_at(cluster_.nova->capacity.services, cluster_.inventory.listing(host).nova.host())
-      .zone;
+  return cluster_.nova->capacity.service_of(host).zone;
 }
 
 // Nova does not say whether an instance is tied to its availability zone. To find that out host by
@@ -98,8 +98,8 @@ bool NovaLimits::must_stay_in(const std::string& zone) {
   if (!drain_.routes().empty()) return false;
   if (usable_zones_) return usable_zones_->contains(zone);
   usable_zones_.emplace();
-  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
-    if ((drain_.to().empty() || has(drain_.to(), stored.record.rack())) &&
+  for (const auto& [host, stored] : cluster_.ledger.hosts.readable()) {
+    if (cluster_.records.may_enter(drain_, host) &&
         !will_be_cordoned(cluster_.records, drain_, host) &&
         (refusal_by(host).reason.empty() || refusal_by(host).may_pass)) {
       usable_zones_->insert(zone_of(host));
@@ -108,19 +108,13 @@ bool NovaLimits::must_stay_in(const std::string& zone) {
   return usable_zones_->contains(zone);
 }
 
-const nova::Provider& NovaLimits::provider_of(const std::string& host) const {
-  const NovaCapacity& known = cluster_.nova->capacity;
-  return value_at(known.with_memory,
-                  value_at(known.providers, cluster_.inventory.listing(host).nova.node()));
-}
-
 // A trait that no host has may be that of another provider, such as shared storage.
 std::string NovaLimits::why_unfit(const nova::Server& server, const std::string& zone,
                                   const std::string& host) {
   if (zone_of(host) != zone && must_stay_in(zone))
     return "is in another availability zone (to try that, give --to only its racks)";
   for (const auto& [trait, is_required] : server.traits) {
-    if (provider_of(host).traits.contains(trait) == is_required) continue;
+    if (cluster_.nova->capacity.provider_of(host).traits.contains(trait) == is_required) continue;
     const auto [is_of_hosts, is_new] = is_trait_of_hosts_.try_emplace(trait);
     if (is_new) {
       for (const auto& [uuid, provider] : cluster_.nova->capacity.with_memory)
@@ -136,11 +130,6 @@ std::string NovaLimits::why_unfit(const nova::Server& server, const std::string&
 // Nova does not publish its scheduler's other rules, but they go by aggregates and traits. So after
 // a refusal, a host that differs in those is tried next.
 void NovaLimits::suspect_hosts_alike(Problem& problem, const Numbering& hosts) const {
-  const auto kind_of = [&](int host) {
-    const std::string& name = cluster_.inventory.listing(hosts.name(host)).nova.host();
-    return std::tie(value_at(cluster_.nova->capacity.aggregates, name),
-                    provider_of(hosts.name(host)).traits);
-  };
   Problem::Mover& mover = problem.movers.back();
   const std::set failed(mover.failed_on.begin(), mover.failed_on.end());
   if (failed.empty()) return;
@@ -148,7 +137,10 @@ void NovaLimits::suspect_hosts_alike(Problem& problem, const Numbering& hosts) c
   bool has_others = false;
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
     if (std::ranges::binary_search(mover.avoid, host)) continue;
-    if (std::ranges::any_of(failed, [&](int other) { return kind_of(other) == kind_of(host); }))
+    const auto is_alike = [&](int other) {
+      return cluster_.nova->capacity.is_alike(hosts.name(host), hosts.name(other));
+    };
+    if (std::ranges::any_of(failed, is_alike))
       alike.push_back(host);
     else
       has_others = true;
@@ -193,7 +185,7 @@ int NovaLimits::add_resource(Problem& problem, const Numbering& hosts, const std
   problem.usual_stocks.push_back(0);
   const NovaCapacity& known = cluster_.nova->capacity;
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
-    problem.hosts[host].stocks[stock] = value_at(provider_of(hosts.name(host)).free, name);
+    problem.hosts[host].stocks[stock] = value_at(known.provider_of(hosts.name(host)).free, name);
   }
   for (const auto& [guest, migration] : cluster_.nova->migrations()) {
     const int host = hosts.find(migration->record.destination());
@@ -217,6 +209,8 @@ void NovaLimits::add_group(Problem& problem, const Numbering& hosts, const std::
   const auto number = known.group_of.find(uuid);
   if (number == known.group_of.end()) return;
   const nova::ServerGroup& group = known.groups[number->second];
+  if (group.policy.starts_with("soft-"))
+    return add_soft_group(problem, hosts, number->second, uuid);
   if (group.policy != "anti-affinity") return;
   const int stock = stocks_.add(fmt::format("group {}", number->second));
   problem.movers.back().takes[stock] = 1;
@@ -228,6 +222,23 @@ void NovaLimits::add_group(Problem& problem, const Numbering& hosts, const std::
       if (const int host = hosts.find(name); host != kNowhere) --problem.hosts[host].stocks[stock];
     }
   }
+}
+
+void NovaLimits::add_soft_group(Problem& problem, const Numbering& hosts, size_t number,
+                                const std::string& uuid) {
+  const nova::ServerGroup& group = cluster_.nova->capacity.groups[number];
+  const int soft = problem.movers.back().soft_group = soft_groups_.add(std::to_string(number));
+  const auto count = [&](const std::string& member, int change) {
+    for (const std::string& name : hosts_of(member)) {
+      if (const int host = hosts.find(name); host != kNowhere)
+        problem.soft_groups[soft].members_on[host] += change;
+    }
+  };
+  if (soft == std::ssize(problem.soft_groups)) {
+    problem.soft_groups.push_back({.is_together = group.policy == "soft-affinity"});
+    for (const std::string& member : group.members) count(member, +1);
+  }
+  count(uuid, -1);  // since it leaves
 }
 
 NovaLimits::Refusal NovaLimits::why_full(const Problem& problem,

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/cluster_view.h"
-#include "control/drain/numbering.h"
+#include "control/fleet/cluster_view.h"
+#include "control/state/numbering.h"
 #include "nova/cloud.h"
 
 namespace gangway::control {
@@ -30,7 +30,6 @@ class NovaLimits {
   const Refusal& refusal_by(const std::string& host);
   const std::string& zone_of(const std::string& host) const;
   bool must_stay_in(const std::string& zone);
-  const nova::Provider& provider_of(const std::string& host) const;
   std::string why_unfit(const nova::Server& server, const std::string& zone,
                         const std::string& host);
   void suspect_hosts_alike(placement::Problem& problem, const Numbering& hosts) const;
@@ -38,6 +37,8 @@ class NovaLimits {
   bool is_prepared_for(const proto::GuestRecord& guest) const;
   int add_resource(placement::Problem& problem, const Numbering& hosts, const std::string& name);
   void add_group(placement::Problem& problem, const Numbering& hosts, const std::string& uuid);
+  void add_soft_group(placement::Problem& problem, const Numbering& hosts, size_t number,
+                      const std::string& uuid);
   Names hosts_of(const std::string& uuid) const;
 
   const ClusterView& cluster_;
@@ -49,6 +50,7 @@ class NovaLimits {
   std::optional<Names> with_namesakes_;
   std::map<int, std::map<std::string, std::vector<int>>> unfit_;  // hosts, by mover and reason
   std::map<std::string, bool> is_trait_of_hosts_;
+  Numbering soft_groups_;
   Numbering stocks_;
   std::vector<std::string> lacks_;  // by stock: what a host has when that is used up
 };

@@ -1,6 +1,6 @@
 #include "control/nova/migration.h"
 
-#include "control/inventory/holders.h"
+#include "control/fleet/holders.h"
 #include "ledger/server/nova_keeper.h"
 
 namespace gangway::control {
@@ -30,7 +30,7 @@ bool is_off(const ClusterView& cluster, const std::string& host) {
 std::string finisher(const ClusterView& cluster, const std::string& destination) {
   if (!is_off(cluster, destination)) return destination;
   std::vector<std::string> able;
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
     if (cluster.racks.live(host) && !cluster.inventory.listing(host).nova.host().empty())
       able.push_back(host);
   }
@@ -102,7 +102,7 @@ Task<bool> NovaMigration::store_record() {
       table.put(transaction, uuid, table.revision(uuid), stored);
     return {};
   });
-  co_return value_at(table.all(), uuid).record.claim() == record.claim();
+  co_return value_at(table.readable(), uuid).record.claim() == record.claim();
 }
 
 Task<> NovaMigration::ask() {
@@ -134,7 +134,7 @@ Task<NovaMigration::Refusal> NovaMigration::follow() {
 }
 
 Task<bool> NovaMigration::take_a_step() {
-  const proto::NovaMigration stored = value_at(cluster_.ledger.nova.all(), uuid).record;
+  const proto::NovaMigration stored = cluster_.ledger.nova.at(uuid).record;
   if (stored.claim() != record.claim() || stored.was_aborted()) co_return true;
   const proto::DrainRecord* drain = cluster_.ledger.drains.find(record.drain());
   if (drain == nullptr || drain->state() != proto::DrainRecord::RUNNING) withdraw();
@@ -212,7 +212,7 @@ Task<> NovaMigration::look_at_nova() {
   facts_.may_be_on_its_way = now() < request_lost_at_;
   facts_.server = co_await cloud_.server(uuid);
   const auto all = co_await cloud_.live_migrations(uuid);
-  const int64_t after = value_at(cluster_.ledger.nova.all(), uuid).record.after();
+  const int64_t after = cluster_.ledger.nova.at(uuid).record.after();
   const auto own = std::ranges::find_if(all, [&](const nova::Migration& each) {
     if (!bound_.empty()) return each.uuid == bound_;
     return each.id > after && each.source == record.nova_source();
@@ -223,7 +223,7 @@ Task<> NovaMigration::look_at_nova() {
 Task<> NovaMigration::find_guest(bool is_source_silent) {
   co_await cluster_.ledger.cache.catch_up();
   const proto::NovaKeeper known =
-      ledger::keeper_of(cluster_.ledger, value_at(cluster_.ledger.nova.all(), uuid).record);
+      ledger::keeper_of(cluster_.ledger, cluster_.ledger.nova.at(uuid).record);
   facts_.is_moving = known.is_moving();
   facts_.has_moved = !known.moved_to().empty();
   facts_.is_source_off = is_source_silent && is_off(cluster_, record.source());
@@ -252,7 +252,7 @@ Task<> NovaMigration::have_guest_ended() {
 }
 
 Task<> NovaMigration::have_destination_finish() {
-  proto::NovaMigration stored = value_at(cluster_.ledger.nova.all(), uuid).record;
+  proto::NovaMigration stored = cluster_.ledger.nova.at(uuid).record;
   if (stored.has_moved() != facts_.has_moved) {
     stored.set_has_moved(facts_.has_moved);
     co_await change_record(stored);
@@ -288,7 +288,7 @@ Task<> NovaMigration::change_record(std::optional<proto::NovaMigration> changed,
                                     std::string notice) {
   const auto& table = cluster_.ledger.nova;
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    if (value_at(table.all(), uuid).record.claim() != record.claim()) return {};
+    if (value_at(table.readable(), uuid).record.claim() != record.claim()) return {};
     changed ? table.put(transaction, uuid, table.revision(uuid), *changed)
             : table.erase(transaction, uuid, table.revision(uuid));
     if (notice.empty()) return {};

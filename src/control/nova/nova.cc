@@ -23,7 +23,7 @@ void Nova::step(const Changes& changes) {
 
 void Nova::take_up_records() {
   const auto& table = cluster_.ledger.nova;
-  for (const auto& [uuid, stored] : table.all()) {
+  for (const auto& [uuid, stored] : table.readable()) {
     const proto::NovaMigration& record = stored.record;
     if (!record.was_aborted()) {
       if (migrations_.contains(record.guest())) continue;
@@ -64,6 +64,8 @@ std::shared_ptr<NovaMigration> Nova::add_migration(const std::string& drain,
 }
 
 void Nova::remove_migration(const std::string& guest) {
+  if (const NovaMigration* ended = migration_of(guest))
+    capacity.forget_error(ended->record.source(), ended->uuid);
   migrations_.erase(guest);
   capacity.forget_free();
   cluster_.term.wake();
@@ -76,7 +78,7 @@ std::string awaited_of_nova(const ClusterView& cluster, const proto::DrainRecord
     return fmt::format("a repair of the store's record {}; see docs/store.md",
                        table.key(table.unreadable().begin()->first));
   }
-  for (const auto& [uuid, stored] : table.all()) {
+  for (const auto& [uuid, stored] : table.readable()) {
     const proto::NovaMigration& record = stored.record;
     const bool matters = record.drain() == drain.gang().id() ||
                          records.covers(drain, record.source()) ||
@@ -124,7 +126,7 @@ Task<std::vector<proto::Finding>> Nova::examine() {
     add(host, net::problem("nova", "each has another host's name in Nova",
                            "Give each its own `host` in nova.conf."));
   }
-  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster_.ledger.hosts.readable()) {
     const proto::Inventory::Nova& names = cluster_.inventory.listing(host).nova;
     if (names.host().empty()) continue;
     if (!capacity.services.contains(names.host()) || !capacity.providers.contains(names.node())) {

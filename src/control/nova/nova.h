@@ -39,6 +39,13 @@ class Nova {
  public:
   NovaCapacity capacity{cluster_, cloud_};
   NovaCordons cordons{cluster_, cloud_};
+
+  // What dry runs have heard from Nova's scheduler.
+  struct SchedulerAnswers {
+    Semaphore asking{16};  // for all dry runs together, since the cloud needs its scheduler too
+    std::map<std::pair<std::string, std::string>, Time> accepted;  // by UUID and host
+    std::map<std::string, Time> failed;                            // by source
+  } scheduler_answers;
 };
 
 }  // namespace gangway::control

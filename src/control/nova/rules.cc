@@ -41,6 +41,12 @@ NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
       facts.migration->status == "error" && !facts.is_old) {
     return facts.is_source_off ? NovaStep::kFinish : NovaStep::kWait;
   }
+  // Nova's conductor puts a sound instance in ERROR if anything fails that it has not foreseen, as
+  // when a port has just been deleted. Gangway has asked for that migration, so a driver undoes it.
+  if (facts.server && facts.server->status == "ERROR" && facts.migration &&
+      !facts.migration->is_scheduled && !facts.has_tried_to_mend && !facts.is_old) {
+    return NovaStep::kFinish;
+  }
   if (claim == NovaClaim::NONE) return NovaStep::kClose;
   return facts.is_bound ? NovaStep::kWait : NovaStep::kRelease;
 }

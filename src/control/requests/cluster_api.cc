@@ -1,15 +1,16 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
-#include "control/drain/emptied_hosts.h"
-#include "control/inventory/hidden_domains.h"
-#include "control/requests/accepted_store.h"
-#include "control/requests/cordons.h"
-#include "control/requests/drain_request.h"
-#include "control/requests/forget_host.h"
-#include "control/requests/guest_state.h"
-#include "control/reserves.h"
-#include "control/roll/hosts_back.h"
+#include "control/coordinator/reconciler.h"
+#include "control/fleet/accepted_store.h"
+#include "control/fleet/hidden_domains.h"
+#include "control/places/cordons.h"
+#include "control/places/drain_request.h"
+#include "control/places/emptied_hosts.h"
+#include "control/places/hosts_back.h"
+#include "control/recover/forget_host.h"
+#include "control/recover/guest_state.h"
+#include "control/state/reserves.h"
 
 namespace gangway::control {
 namespace {
@@ -30,19 +31,39 @@ proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& req
   if (request.has_max_moving()) group.set_max_moving(request.max_moving());
   if (request.has_max_pause_us()) group.clear_max_pause_us();
   if (request.max_pause_us() > 0) group.set_max_pause_us(request.max_pause_us());
+  if (request.inherit_max_slowdown()) group.clear_max_slowdown();
+  if (request.has_max_slowdown()) group.set_max_slowdown(request.max_slowdown());
+  if (request.has_priority()) group.clear_priority();
+  if (request.priority() != 0) group.set_priority(request.priority());
   return group;
 }
 
 std::string describe(const proto::GroupRecord& group) {
   const uint32_t most = group.max_moving();
-  return fmt::format("{}, {} moving at once{}",
-                     group.separate_racks()   ? "in separate racks"
-                     : group.separate_hosts() ? "on separate hosts"
-                                              : "on any hosts",
-                     most > 0 ? fmt::format("at most {}", most) : "any number",
-                     group.has_max_pause_us()
-                         ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
-                         : "");
+  return fmt::format(
+      "{}, {} moving at once{}{}{}",
+      group.separate_racks()   ? "in separate racks"
+      : group.separate_hosts() ? "on separate hosts"
+                               : "on any hosts",
+      most > 0 ? fmt::format("at most {}", most) : "any number",
+      group.has_max_pause_us() ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
+                               : "",
+      group.has_max_slowdown() ? fmt::format(", slowed by up to {:g}%", 100 * group.max_slowdown())
+                               : "",
+      group.has_priority() ? fmt::format(", priority {}", group.priority()) : "");
+}
+
+void add_holds(const Records& records, const Names& places,
+               google::protobuf::RepeatedPtrField<api::CordonHold>& holds) {
+  for (const std::string& place : places) {
+    for (const Hold& hold : records.place(place).holds()) {
+      api::CordonHold& shown = *holds.Add();
+      shown.set_place(place);
+      shown.set_holder(hold.owner());
+      shown.set_roll(hold.roll());
+      shown.set_reason(hold.reason());
+    }
+  }
 }
 
 void add_rack(const ClusterView& cluster, const std::string& name, const Names& seen_empty,
@@ -52,8 +73,9 @@ void add_rack(const ClusterView& cluster, const std::string& name, const Names& 
   rack.set_name(name);
   if (const auto* leader = cluster.ledger.leaders.find(name)) rack.set_leader(leader->host());
   rack.set_reachable(cluster.racks.reachable(name));
-  rack.set_cordoned(records.place(name).cordoned());
-  rack.set_own_cap_bits_per_second(records.place(name).cap_bits_per_second());
+  rack.set_cordoned(!records.cordons_of_rack(name).empty());
+  add_holds(records, records.cordons_of_rack(name), *rack.mutable_holds());
+  rack.set_own_cap_bits_per_second(records.own_cap(name));
   *rack.mutable_uplink() = cluster.racks.uplink(name);
   for (const auto& host_name : records.hosts_in(name)) {
     const proto::HostRecord& record = *cluster.ledger.hosts.find(host_name);
@@ -64,6 +86,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, const Names& 
     host.set_live(cluster.racks.live(host_name));
     host.set_slow(cluster.racks.slow_resource(host_name));
     host.set_cordoned(records.cordoned(host_name));
+    if (host.cordoned()) add_holds(records, records.cordons_of(host_name), *host.mutable_holds());
     host.set_guests(records.load(host_name).guests);
     host.set_guests_unknown(may_hide_domains(cluster, host_name) &&
                             !seen_empty.contains(host_name));
@@ -80,35 +103,25 @@ void add_rack(const ClusterView& cluster, const std::string& name, const Names& 
   }
 }
 
-// A cordon that its holder repeats is written only to stop an older request from lifting it.
-Task<> take_cordons(Reconciler& reconciler, Names places, std::string actor) {
+// A hold that its owner repeats is taken again only to stop an older request from lifting it.
+Task<> take_cordons(Reconciler& reconciler, Names places, std::string actor, std::string reason) {
   ClusterView& cluster = reconciler.cluster;
   for (const std::string& place : places) {
     check_place(cluster.records, place);
-    cluster.ledger.places.require_readable(place);
+    known_place(cluster.records, place);
   }
+  const auto is_own = [&](const Hold& hold) {
+    return hold.owner() == actor && hold.roll().empty() &&
+           (reason.empty() || hold.reason() == reason);
+  };
   for (const std::string& place : places) {
     co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-      const bool is_repeat = has(cluster.records.place(place).holders(), actor);
+      const bool is_repeat = std::ranges::any_of(cluster.records.place(place).holds(), is_own);
       if (!is_repeat || reconciler.is_lifting())
-        stage_cordon(cluster.records, transaction, place, actor);
+        stage_place(cluster.records, transaction, place, place_event::Take{{actor}, reason});
       if (is_repeat) return {};
-      return Event{actor, "cordon", place, "", "takes no more guests"};
-    });
-  }
-}
-
-Task<> store_released(ClusterView& cluster, std::map<std::string, proto::PlaceRecord> places,
-                      std::string actor) {
-  for (auto& each : places) {
-    co_await cluster.term.change([&](etcd::Transaction& transaction) {
-      auto& [place, record] = each;
-      const proto::PlaceRecord& stored = cluster.records.place(place);
-      record.set_cap_bits_per_second(stored.cap_bits_per_second());  // caps take no turns
-      if (record.SerializeAsString() != stored.SerializeAsString())
-        stage_place(cluster.records, transaction, place, record);
-      if (!record.cordoned()) return Event{actor, "uncordon", place, "", "takes guests again"};
-      return Event{actor, "cordon", place, "", "is left to " + listed(record.holders())};
+      return Event{actor, "cordon", place, "",
+                   "takes no more guests" + (reason.empty() ? "" : ": " + reason)};
     });
   }
 }
@@ -121,23 +134,35 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
   if (request.cordoned() && request.force())
     throw Error(Error::kInvalid, "only an uncordon can be forced");
+  if (!request.cordoned() && !request.reason().empty())
+    throw Error(Error::kInvalid, "only a cordon has a reason");
+  const std::string reason = checked_reason(request.reason());
   const Names places(request.places().begin(), request.places().end());
-  const Uncordon uncordon(records_, places, {.holder = actor, .is_forced = request.force()});
+  const Uncordon uncordon(records_, places, {.holder = {actor}, .is_forced = request.force()});
   const auto lifting = request.cordoned() ? nullptr : coordinator_.reconciler()->lifting;
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   if (!request.cordoned()) co_await ask_unheard_hosts_again(reconciler->cluster, places);
   const auto permit = co_await reconciler->await_turn();
   api::CordonResult result;
   if (request.cordoned()) {
-    co_await take_cordons(*reconciler, places, actor);
+    co_await take_cordons(*reconciler, places, actor, reason);
     co_return result;
   }
   const auto after = uncordon.check();
   reconciler->last_withdrawal = now();
-  co_await store_released(reconciler->cluster, after, actor);
+  for (const auto& each : after) {
+    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+      const std::string& place = each.first;
+      const Names left = ledger::owners_of(uncordon.stage(transaction, place));
+      if (left.empty()) return Event{actor, "uncordon", place, "", "takes guests again"};
+      return Event{actor, "cordon", place, "", "is left to " + listed(left)};
+    });
+  }
   for (const auto& [place, record] : after) {
-    if (record.cordoned())
-      throw Error(Error::kConflict, "{}", ledger::describe_holders(place, record));
+    if (record.cordoned()) {
+      throw ledger::error_of(place,
+                             {ledger::PlaceRefusal::kHeldByOthers, ledger::owners_of(record)});
+    }
     for (const auto& host : records_.hosts_in(place)) {
       if (records_.place(host).cordoned()) result.add_still_cordoned(host);
     }
@@ -155,11 +180,8 @@ Task<> ClusterApi::set_rack_cap(api::SetRackCap request, std::string actor) {
     Reserves(records_).check(rack, cap);
   }
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-    proto::PlaceRecord record = records_.place(rack);
-    if (record.cap_bits_per_second() != cap) {
-      record.set_cap_bits_per_second(cap);
-      ledger_.places.put(transaction, rack, ledger_.places.revision(rack), record);
-    }
+    for (const std::string& name : ledger_.spellings_of(rack))
+      stage_place(records_, transaction, name, place_event::SetCap{name == rack ? cap : 0});
     return Event{actor, "cap", rack, "", cap > 0 ? "set to " + format_bit_rate(cap) : "removed"};
   });
   co_await reconciler->cluster.racks.await_caps();
@@ -184,7 +206,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   }
   // A host whose daemon has died is unreachable too, and its guests run on.
   const auto has_rebooted = [&] {
-    return value_at(ledger_.hosts.all(), host).record.boot_id() != boot_id;
+    return value_at(ledger_.hosts.readable(), host).record.boot_id() != boot_id;
   };
   if (co_await cluster.fencing.knock(host) &&
       !co_await cluster.term.until(has_rebooted, kRecoveryWait)) {
@@ -192,8 +214,11 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
                 "{} is not off: its address answers, although its daemon does not", host);
   }
   co_await cluster.fencing.confirm_off(host, boot_id, actor, request.stays_off());
-  co_await cluster.term.until(
-      [&] { return records_.load(host).guests == 0 || cluster.racks.live(host); }, kRecoveryWait);
+  const auto has_followed = [&] {
+    return cluster.racks.live(host) ||
+           (records_.load(host).guests == 0 && cluster.rosters.has_logged(host));
+  };
+  co_await cluster.term.until(has_followed, kRecoveryWait);
 }
 
 Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
@@ -211,6 +236,9 @@ Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
   request.set_shut_down(group.shut_down());
   request.set_max_moving(group.max_moving());
   request.set_max_pause_us(group.max_pause_us());
+  request.set_inherit_max_slowdown(!group.has_max_slowdown());
+  if (group.has_max_slowdown()) request.set_max_slowdown(group.max_slowdown());
+  request.set_priority(group.priority());
   co_await update_group(std::move(request), std::move(actor));
 }
 
@@ -219,9 +247,12 @@ Task<proto::GroupRecord> ClusterApi::update_group(api::UpdateGroup request, std:
   const std::string& name = request.name();
   check_name("a group", name);
   if (request.max_pause_us() > 0) check_max_pause(request.max_pause_us());
+  if (request.has_max_slowdown()) check_max_slowdown(request.max_slowdown());
+  if (request.has_max_slowdown() && request.inherit_max_slowdown())
+    throw Error(Error::kInvalid, "give only one of `max_slowdown` and `inherit_max_slowdown`");
   proto::GroupRecord group;
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-    group = updated(value_at(records_.groups.all(), name).record, request);
+    group = updated(value_at(records_.groups.readable(), name).record, request);
     records_.groups.put(transaction, name, records_.groups.revision(name), group);
     return Event{actor, "group", name, "",
                  describe(group) + (group.shut_down() ? ", shut down if they cannot move" : "")};
@@ -244,7 +275,7 @@ Task<> ClusterApi::delete_group(std::string name, std::string actor) {
 api::GroupList ClusterApi::list_groups() {
   const auto reconciler = coordinator_.reconciler();
   api::GroupList list;
-  for (const auto& [name, group] : records_.groups.all()) *list.add_groups() = group.record;
+  for (const auto& [name, group] : records_.groups.readable()) *list.add_groups() = group.record;
   return list;
 }
 
@@ -300,6 +331,11 @@ Task<api::Status> ClusterApi::status() {
   const Names seen_empty = hosts_last_seen_empty(records_);
   for (const auto& [rack, hosts] : records_.racks())
     add_rack(reconciler->cluster, rack, seen_empty, status);
+  Records::Counts down;
+  for (const api::Vm& vm : describe_missing(reconciler->cluster))
+    down[vm.host()] += vm.state() == "stopped";
+  for (api::HostStatus& host : *status.mutable_hosts())
+    host.set_guests_down(value_at(down, host.name()));
   for (const auto& [state, guests] : count_states(reconciler->cluster))
     (*status.mutable_guests())[state] = guests;
   for (const auto& [guest, hosts] : reconciler->cluster.inventory.doubled())
@@ -325,7 +361,7 @@ api::EventList ClusterApi::list_events(const api::ListEvents& request, uint64_t 
   const auto reconciler = coordinator_.reconciler();
   const uint32_t limit = request.limit() > 0 ? request.limit() : kDefaultEvents;
   api::EventList list;
-  const auto& events = records_.events.all();
+  const auto& events = records_.events.readable();
   for (auto event = events.rbegin(); event != events.rend(); ++event) {
     const proto::EventRecord& record = event->second.record;
     if (record.sequence() > last) continue;

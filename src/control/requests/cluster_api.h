@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 
 namespace gangway::control {
 
@@ -13,7 +13,6 @@ class ClusterApi {
   Task<> set_rack_cap(api::SetRackCap request, std::string actor);
   Task<> confirm_off(api::ConfirmOff request, std::string actor);
   Task<> forget_host(api::ForgetHost request, std::string actor);
-  Task<api::AcceptedStore> accept_store(api::AcceptStore request, std::string actor);
   Task<> set_group(proto::GroupRecord group, std::string actor);  // all of its rules
   Task<proto::GroupRecord> update_group(api::UpdateGroup request, std::string actor);
   Task<> delete_group(std::string name, std::string actor);

@@ -2,9 +2,12 @@
 
 #include "base/json.h"
 #include "base/names.h"
-#include "control/requests/guest_state.h"
-#include "control/requests/saved_domains.h"
-#include "control/requests/settle.h"
+#include "control/coordinator/reconciler.h"
+#include "control/fleet/call_host.h"
+#include "control/fleet/saved_domains.h"
+#include "control/recover/guest_state.h"
+#include "control/settle/settle.h"
+#include "control/state/request_ids.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -67,14 +70,25 @@ proto::GuestDefinition domain_named(const ClusterView& cluster, const std::strin
   return value_at(find_troubles(cluster), name).domain;
 }
 
-}  // namespace
-
-Task<> call_host(ClusterView& cluster, std::string name, const google::protobuf::Message& request) {
-  cluster.ledger.hosts.require_readable(name);
-  const std::string address = value_at(cluster.ledger.hosts.all(), name).record.address();
-  const auto connection = co_await cluster.network.shared(name, address);
-  co_await connection->call<proto::Done>(request, kHostTimeout);
+proto::RequestRecord domains_to_forget(const ClusterView& cluster, const api::ForgetVms& request) {
+  proto::RequestRecord meant;
+  Names down;
+  for (const api::Vm& vm : describe_missing(cluster)) {
+    if (vm.state() != "stopped" || !has(request.names(), vm.name())) continue;
+    down.insert(vm.name());
+    meant.add_uuids(vm.uuid());
+  }
+  const api::VmList all = describe_guests(cluster);
+  for (const api::Vm& vm : all.vms()) {
+    if (!has(request.names(), vm.name()) || down.contains(vm.name())) continue;
+    throw Error(Error::kConflict, "{} is not known to be down for good: it is {} on {}{}{}",
+                vm.name(), vm.state(), vm.host(), vm.last_error().empty() ? "" : "; ",
+                vm.last_error());
+  }
+  return meant;
 }
+
+}  // namespace
 
 Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
   const auto reconciler = co_await coordinator_.informed_reconciler();
@@ -85,6 +99,7 @@ Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
     check_no_pages_are_shared(cluster.records, request.name());
   const std::string host = guest.owner();
   co_await call_host(cluster, host, labels);
+  co_await cluster.inventory.look_at(host);  // its leader would tell of the change a second later
   // Drains go by the inventory, and the domain may have left that host unnoticed.
   const auto is_applied = [&] { return has_labels(cluster.records.guest(request.name()), labels); };
   if (!co_await cluster.term.until(is_applied, kHostTimeout)) {
@@ -111,6 +126,27 @@ Task<proto::SavedDomain> DomainApi::saved(std::string name) {
   const proto::GuestDefinition domain = domain_named(cluster, name);
   if (!domain.has_libvirt()) co_return co_await saved_definition_named(cluster, name);
   co_return co_await saved_definition_of(cluster.ledger, domain);
+}
+
+// The domains are chosen and stored first. So a repeat means those, and only their losses until
+// then.
+Task<api::Empty> DomainApi::forget(api::ForgetVms request, std::string actor) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const RequestId id(cluster.records, request.request_id(), "forget " + listed(request.names()));
+  ledger::Stored<proto::RequestRecord> meant{.revision = std::numeric_limits<int64_t>::max()};
+  co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    if (id.earlier() != nullptr) return {};
+    meant.record = domains_to_forget(cluster, request);
+    id.stage(transaction, meant.record);
+    return {};
+  });
+  if (id.earlier() != nullptr) meant = *id.earlier();
+  for (const api::Vm& vm : describe_missing(cluster)) {
+    if (has(meant.record.uuids(), vm.uuid()))
+      co_await cluster.rosters.forget(vm.name(), vm.uuid(), meant.revision, actor);
+  }
+  co_return api::Empty();
 }
 
 Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor) {

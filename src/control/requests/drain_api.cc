@@ -2,16 +2,18 @@
 
 #include <ranges>
 
+#include "control/coordinator/reconciler.h"
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
-#include "control/reconciler.h"
+#include "control/places/cordons.h"
+#include "control/places/drain_request.h"
+#include "control/places/hosts_back.h"
+#include "control/recover/guest_state.h"
 #include "control/requests/cluster_api.h"
-#include "control/requests/cordons.h"
-#include "control/requests/drain_request.h"
-#include "control/requests/route_checks.h"
-#include "control/reserves.h"
-#include "control/roll/hosts_back.h"
-#include "control/staging/record.h"
+#include "control/safety/route_checks.h"
+#include "control/state/request_ids.h"
+#include "control/state/reserves.h"
+#include "control/state/staging_record.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -21,6 +23,7 @@ using State = proto::DrainRecord;
 
 constexpr Duration kMaxWatch = 10s;
 constexpr Duration kProbationPollInterval = 250ms;
+constexpr size_t kMaxFirst = 100;  // of one drain
 
 bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
   return !progress.safe_to_switch_off() || !ledger::is_on_probation(ledger);
@@ -103,13 +106,40 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
   }
 }
 
+const proto::DrainRecord& drain_that_moves(const Records& records, const std::string& name) {
+  const std::string& host = existing(records, name).owner();
+  require_open_drains_of(records, host);
+  for (const std::string& id : records.open_drains()) {
+    const proto::DrainRecord& drain = *records.ledger.drains.find(id);
+    if (drain.state() <= State::PAUSED && records.evicts(drain, name, host)) return drain;
+  }
+  throw Error(Error::kInvalid, "{} is on {}, and no open drain is to move it from there", name,
+              host);
+}
+
+// Those that were put first earlier follow them, unless they have left.
+void put_first(const Records& records, std::vector<std::string> names, proto::DrainRecord& drain) {
+  for (const std::string& name : drain.first()) {
+    const proto::GuestRecord* guest = records.guest(name);
+    if (guest != nullptr && records.evicts(drain, name, guest->owner()) && !has(names, name))
+      names.push_back(name);
+  }
+  if (names.size() > kMaxFirst) {
+    throw Error(
+        Error::kInvalid,
+        "at most {} guests of a drain can be first; use `gangway group set --priority` for more",
+        kMaxFirst);
+  }
+  drain.mutable_first()->Assign(names.begin(), names.end());
+}
+
 }  // namespace
 
 Task<SafetyEvidence> DrainApi::ask_about(std::string drain) {
   const auto reconciler = coordinator_.reconciler();
   const auto emptied = [&] {
     std::map<std::string, proto::DrainRecord> found;
-    for (const auto& [id, stored] : ledger_.drains.all()) {
+    for (const auto& [id, stored] : ledger_.drains.readable()) {
       if ((drain.empty() || id == drain) && stored.record.state() == State::FINISHED &&
           why_not_emptied(records_, stored.record).empty()) {
         found[id].mutable_places()->CopyFrom(stored.record.places());
@@ -117,14 +147,19 @@ Task<SafetyEvidence> DrainApi::ask_about(std::string drain) {
     }
     return found;
   };
-  // A drain that ends meanwhile would be left without evidence.
-  for (;;) {
+  // A drain that ends meanwhile would be left without evidence. One that opens meanwhile may need
+  // hosts, which are asked about their logs only while another drain is open.
+  for (bool is_first = true;; is_first = false) {
     const auto asked = emptied();
+    const Names open = records_.open_drains();
     const auto places = std::views::values(asked);
     const SafetyEvidence evidence =
         co_await gather_evidence(reconciler->cluster, {places.begin(), places.end()});
     co_await coordinator_.catch_up();
     if (reconciler != coordinator_.reconciler()) throw not_leader();
+    const bool lacks_logs = !asked.empty() && evidence.logs.answered.empty() &&
+                            !std::ranges::includes(open, records_.open_drains());
+    if (is_first && lacks_logs) continue;
     const auto judged = emptied();
     if (std::ranges::includes(std::views::keys(asked), std::views::keys(judged)))
       co_return evidence;
@@ -155,15 +190,16 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
 }
 
 Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor,
-                                           std::string holder, std::function<void()> check_wanted) {
+                                           Holder holder, std::function<void()> check_wanted) {
   const Names homes(request.return_to().begin(), request.return_to().end());
   const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
   const Uncordon own_cordons(records_, homes, {.holder = holder});
   const auto lifting = homes.empty() ? nullptr : coordinator_.reconciler()->lifting;
+  const RequestId request_id(records_, request.request_id(), outline_of(request));
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   if (request.places().empty()) co_await reconciler->cluster.await_polled();
-  if (const std::string id = drain_of_request(records_, request); !id.empty()) {
+  if (const std::string id = request_id.earlier_drain(); !id.empty()) {
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
@@ -171,21 +207,20 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   api::Cordon give_up;
   give_up.set_cordoned(false);
   for (const auto& [place, after] : own_cordons.check()) {
-    if (after.cordoned() && holder != ledger::kRoll)
-      *give_up.mutable_places() = request.return_to();
+    if (after.cordoned() && holder.roll.empty()) *give_up.mutable_places() = request.return_to();
   }
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_racks_are_whole(records_, drain);
   resolve_deadline(request);
   // A return that others' cordons hold up still gives up its own, or each would wait for the other.
-  if (!give_up.places().empty()) co_await ClusterApi(coordinator_).cordon(give_up, holder);
+  if (!give_up.places().empty()) co_await ClusterApi(coordinator_).cordon(give_up, holder.owner);
   uncordon.check();
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
   co_await check_guests_in_place_run(reconciler->cluster, drain);
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
-    const api::Plan plan = co_await plan_drain(request, holder);
+    const api::Plan plan = co_await plan_drain(request, holder.owner);
     if (!plan.deadline_obstacle().empty()) {
       throw Error(Error::kConflict,
                   "the drain would take about {}, and no cap of its own makes that {}: {}",
@@ -214,23 +249,16 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   drain.set_started_after(ledger_.cache.revision());
   std::string id;
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    id = drain_of_request(records_, request);  // another with its id may have overtaken it
+    id = request_id.earlier_drain();  // another with its id may have overtaken it
     if (!id.empty()) return {};
     check_wanted();
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
-    if (same == nullptr) check_may_move_definitions(records_, drain, holder);
+    if (same == nullptr) check_may_move_definitions(records_, drain, holder.owner);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
-    for (const auto& place : drain.places()) {
-      if (holder == ledger::kRoll) {
-        stage_place(
-            records_, transaction, place,
-            ledger::retake_cordon_for_roll(records_.place(place), ledger_.cache.revision()));
-      } else {
-        stage_cordon(records_, transaction, place, holder);
-      }
-    }
+    for (const auto& place : drain.places())
+      stage_place(records_, transaction, place, place_event::Take{holder, drain.reason()});
     uncordon.stage(transaction);
     id = (same != nullptr ? same : &drain)->gang().id();
     Event event{actor, "drain", listed(subjects_of(drain)), id, describe_start(drain)};
@@ -240,15 +268,14 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
       if (adopt_staging(records_, record)) {
         reconciler->hand_over_staging(record);
         event.drain = id = record.gang().id();
-        event.request_id = request.request_id();  // its id is the staging's, and not made from that
         revision = ledger_.drains.revision(id);
       }
       if (revision == 0) check_may_open_another(records_);
       cancel_overtaken_stagings(records_, record, transaction);
       ledger_.drains.put(transaction, id, revision, record);
-      return event;
     }
-    // A repeat finds the drain by this event.
+    request_id.stage_job(transaction, id);
+    if (same == nullptr) return event;
     const auto is_cordoned = [&](const std::string& place) {
       return records_.place(place).cordoned();
     };
@@ -260,24 +287,22 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
     if (drain.kind() == State::MOVE_GUESTS) {
       event.kind = "drain";
       event.text = "asked again to move to " + listed(drain.targets());
-      ledger_.drains.put(transaction, id, ledger_.drains.revision(id),
-                         *same);  // no write, no event
     }
-    event.request_id = request.request_id();
+    if (!drain.reason().empty()) event.text += ": " + drain.reason();
     return event;
   });
   co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
   co_return co_await confirmed_progress(id);
 }
 
-Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view holder) {
+Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string owner) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
   co_await cluster.await_polled();
   resolve_deadline(request);
   const Names homes(request.return_to().begin(), request.return_to().end());
-  Uncordon(records_, homes, {.holder = std::string(holder), .must_open = true}).check();
+  Uncordon(records_, homes, {.holder = {owner}, .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_racks_are_whole(records_, drain);
   check_missing_guests_have_gone(cluster, drain);
@@ -291,12 +316,14 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view
     *drain.mutable_places() = same->places();
     drain.set_cap_bits_per_second(same->cap_bits_per_second());
     *drain.mutable_to() = same->to();
+    if (!is_routed(drain)) *drain.mutable_targets() = same->targets();
+    *drain.mutable_first() = same->first();
     proto::Gang gang = same->gang();
     gang.set_id(drain.gang().id());
     gang.set_secret(drain.gang().secret());
     *drain.mutable_gang() = std::move(gang);
   } else {
-    check_may_move_definitions(records_, drain, std::string(holder));
+    check_may_move_definitions(records_, drain, owner);
     adopt_staging(records_, drain);
   }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
@@ -349,11 +376,34 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
   co_return co_await confirmed_progress(request.id());
 }
 
+Task<api::DrainList> DrainApi::move_first(api::VmNames request, std::string actor) {
+  if (request.names().empty() || std::cmp_greater(request.names_size(), kMaxFirst))
+    throw Error(Error::kInvalid, "name from 1 to {} guests", kMaxFirst);
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  std::map<std::string, std::vector<std::string>> by_drain;
+  co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+    by_drain.clear();
+    for (const std::string& name : request.names()) {
+      auto& names = by_drain[drain_that_moves(records_, name).gang().id()];
+      if (!has(names, name)) names.push_back(name);
+    }
+    for (const auto& [id, names] : by_drain) {
+      proto::DrainRecord drain = *ledger_.drains.find(id);
+      put_first(records_, names, drain);
+      ledger_.drains.put(transaction, id, ledger_.drains.revision(id), drain);
+    }
+    return Event{actor, "drain", listed(request.names()), by_drain.begin()->first, "to move first"};
+  });
+  api::DrainList list;
+  for (const auto& [id, names] : by_drain) *list.add_drains() = co_await confirmed_progress(id);
+  co_return list;
+}
+
 api::DrainList DrainApi::list_drains(const SafetyEvidence& evidence) {
   const auto reconciler = coordinator_.reconciler();
   // The store's revisions give the order. Clocks may have been set back.
   std::set<std::pair<int64_t, std::string>> drains;
-  for (const auto& [id, drain] : ledger_.drains.all()) {
+  for (const auto& [id, drain] : ledger_.drains.readable()) {
     drains.emplace(drain.record.started_after(), id);
   }
   api::DrainList list;

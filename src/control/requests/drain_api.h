@@ -1,7 +1,8 @@
 #pragma once
 
-#include "control/coordinator.h"
-#include "control/drain/safety.h"
+#include "control/coordinator/coordinator.h"
+#include "control/safety/safety.h"
+#include "control/state/places.h"
 
 namespace gangway::control {
 
@@ -12,16 +13,17 @@ class DrainApi {
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
   // These two throw kConflict if the store cannot spare its members in those places.
-  // The cordons are taken or lifted for `holder`. `check_wanted` is called last, and throws if the
+  // The holds are taken or lifted for `holder`. `check_wanted` is called last, and throws if the
   // drain is no longer wanted.
-  Task<api::Drain> start_drain_for(api::DrainRequest request, std::string actor, std::string holder,
+  Task<api::Drain> start_drain_for(api::DrainRequest request, std::string actor, Holder holder,
                                    std::function<void()> check_wanted);
   Task<api::Drain> start_drain(api::DrainRequest request, const std::string& actor) {
-    return start_drain_for(std::move(request), actor, actor, [] {});
+    return start_drain_for(std::move(request), actor, {actor}, [] {});
   }
-  Task<api::Plan> plan_drain(api::DrainRequest request, std::string_view holder = "");
+  Task<api::Plan> plan_drain(api::DrainRequest request, std::string owner = "");
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);
+  Task<api::DrainList> move_first(api::VmNames request, std::string actor);  // returns their drains
   // These two call a place safe only on evidence that they have gathered themselves.
   Task<api::DrainList> confirmed_list();
   Task<api::Report> confirmed_report(std::string drain);

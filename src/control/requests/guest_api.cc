@@ -6,11 +6,12 @@
 #include <ranges>
 
 #include "base/names.h"
-#include "control/controllers/restart_host.h"
-#include "control/reconciler.h"
-#include "control/requests/guest_state.h"
-#include "control/reserves.h"
-#include "control/roll_call.h"
+#include "control/coordinator/reconciler.h"
+#include "control/fleet/roll_call.h"
+#include "control/recover/guest_state.h"
+#include "control/recover/restart_host.h"
+#include "control/state/request_ids.h"
+#include "control/state/reserves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
@@ -73,7 +74,7 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
     if (!cluster.racks.live(vm.host())) {
       std::string host = roomiest(cluster, records.hosts_in(records.rack_of(vm.host())), suits);
       if (host.empty())
-        host = roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), suits);
+        host = roomiest(cluster, std::views::keys(cluster.ledger.hosts.readable()), suits);
       if (!host.empty()) return host;
       throw Error(Error::kNoRoom, "{} does not answer, and no other host has room for {}",
                   vm.host(), guest.name());
@@ -85,19 +86,21 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
   if (!vm.rack().empty() && records.hosts_in(vm.rack()).empty()) {
     throw Error(Error::kNotFound, "there is no rack {} for {}", vm.rack(), guest.name());
   }
-  std::string host = vm.rack().empty()
-                         ? roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), suits)
-                         : roomiest(cluster, records.hosts_in(vm.rack()), suits);
+  std::string host =
+      vm.rack().empty()
+          ? roomiest(cluster, std::views::keys(cluster.ledger.hosts.readable()), suits)
+          : roomiest(cluster, records.hosts_in(vm.rack()), suits);
   if (!host.empty()) return host;
   throw Error(Error::kNoRoom, "no live, uncordoned host has room for {} ({})", guest.name(),
               format_bytes(guest.memory_bytes()));
 }
 
 // Applies `effect` to each of the guests, a batch at a time, with one event for each batch.
+// `count` is told how many guests a batch changes.
 Task<> change_each(
     ClusterView& cluster, const Names& guests, Event event,
     std::function<ledger::Effect(const std::string&, const proto::GuestRecord*)> effect,
-    LeaderTerm::Held held = {}) {
+    LeaderTerm::Held held = {}, std::function<void(etcd::Transaction&, size_t)> count = nullptr) {
   const std::vector<std::string> names(guests.begin(), guests.end());
   for (size_t first = 0; first < names.size(); first += kGuestsPerTransaction) {
     co_await cluster.term.change(
@@ -114,7 +117,7 @@ Task<> change_each(
           event.subject =
               changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
           event.text = listed(changed);
-          if (event.request_id != 0) event.guests = changed.size();
+          if (count && !changed.empty()) count(transaction, changed.size());
           return event;
         },
         held);
@@ -138,7 +141,7 @@ constexpr Duration kRepeatedWithin = 10min;  // no client repeats a request for 
 // Whether a request to reboot a running guest may be the repetition of one that has taken effect.
 bool was_just_rebooted(const Records& records, const std::string& guest, const std::string& actor) {
   if (records.ledger.guests.find(guest)->starting() == State::BOOTING) return true;
-  for (const auto& [name, event] : records.events.all() | std::views::reverse) {
+  for (const auto& [name, event] : records.events.readable() | std::views::reverse) {
     // What came before its creation was about another guest of this name.
     if (event.record.kind() == "create" &&
         (" " + event.record.text() + " ").find(" " + guest + " ") != std::string::npos) {
@@ -332,7 +335,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   const bool all = names.empty();
   for (const auto& name : names) existing(records_, name);
   if (all) {
-    for (const auto& [name, guest] : ledger_.guests.all()) {
+    for (const auto& [name, guest] : ledger_.guests.readable()) {
       if (guest.record.has_image()) names.insert(name);
     }
   }
@@ -369,14 +372,16 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   // So that a refusal leaves the earlier batches alone too.
   for (const auto& name : names) prune(name, ledger_.guests.find(name));
   pruned.clear();
-  co_await change_each(
-      cluster, names, {.actor = actor, .kind = "prune", .request_id = request.request_id()}, prune);
+  const RequestId id(records_, request.request_id(), "prune " + listed(request.guests()));
+  const auto so_far = [&] { return id.earlier() != nullptr ? id.earlier()->record.images() : 0; };
+  const auto count = [&](etcd::Transaction& transaction, size_t images) {
+    proto::RequestRecord result;
+    result.set_images(so_far() + images);
+    id.stage(transaction, result);
+  };
+  co_await change_each(cluster, names, {.actor = actor, .kind = "prune"}, prune, {}, count);
   api::Pruned reply;
-  size_t by_repeats = 0;  // this one too
-  for (const auto& [name, event] : cluster.records.events.all()) {
-    if (event.record.request_id() == request.request_id()) by_repeats += event.record.guests();
-  }
-  reply.set_images(std::max(pruned.size(), by_repeats));
+  reply.set_images(std::max<size_t>(pruned.size(), so_far()));
   if (!of_unknown_age.empty()) reply.set_of_unknown_age(of_unknown_age.size());
   co_return reply;
 }

@@ -1,11 +1,11 @@
 #include "control/requests/staging_api.h"
 
-#include <absl/strings/str_split.h>
-
+#include "control/coordinator/reconciler.h"
 #include "control/drain/dry_run.h"
-#include "control/reconciler.h"
-#include "control/requests/drain_request.h"
-#include "control/staging/record.h"
+#include "control/places/drain_request.h"
+#include "control/state/request_ids.h"
+#include "control/state/routes.h"
+#include "control/state/staging_record.h"
 
 namespace gangway::control {
 namespace {
@@ -34,7 +34,7 @@ api::DrainRequest drain_request_for(const Records& records, const api::StageRequ
   Names places(request.places().begin(), request.places().end());
   places.insert(open.staging().places().begin(), open.staging().places().end());
   for (const std::string& place : places) {
-    if (request.to().empty() && has(open.to(), place)) {
+    if (request.to().empty() && has(destinations_of(open), place)) {
       throw Error(Error::kInvalid, "{} is a destination of staging {}; name others with --to",
                   place, open.gang().id());
     }
@@ -43,7 +43,7 @@ api::DrainRequest drain_request_for(const Records& records, const api::StageRequ
     if (rack.empty() || records.racks().contains(place) || !places.contains(rack))
       drain.add_places(place);
   }
-  *drain.mutable_to() = request.to().empty() ? open.to() : request.to();
+  *drain.mutable_to() = request.to().empty() ? destinations_of(open) : request.to();
   *drain.mutable_prefer() = request.prefer().empty() ? open.prefer() : request.prefer();
   drain.set_reason(request.reason().empty() ? open.reason() : request.reason());
   if (open.has_gang()) drain.set_cap_bits_per_second(open.cap_bits_per_second());
@@ -85,7 +85,7 @@ DrainRecord draft_staging(const ClusterView& cluster, const api::StageRequest& r
   DrainRecord record = open != nullptr ? *open : drain;
   proto::Staging& staging = *record.mutable_staging();
   if (is_ready(staging) || !std::ranges::equal(staging.places(), drain.places()) ||
-      !std::ranges::equal(record.to(), drain.to())) {
+      !std::ranges::equal(destinations_of(record), destinations_of(drain))) {
     staging.set_round(staging.round() + 1);
     if (staging.round() == staging.ended_round() + 1) staging.set_round_began_unix_ms(unix_ms());
   }
@@ -96,31 +96,13 @@ DrainRecord draft_staging(const ClusterView& cluster, const api::StageRequest& r
   record.clear_places();
   record.set_kind(DrainRecord::STAGE_PAGES);
   *record.mutable_to() = drain.to();
+  *record.mutable_targets() = drain.targets();
   *record.mutable_prefer() = drain.prefer();
   record.set_reason(drain.reason());
   record.set_cap_bits_per_second(drain.cap_bits_per_second());
   record.mutable_gang()->set_cpu_cores(drain.gang().cpu_cores());
   record.mutable_gang()->set_is_staging(true);
   return record;
-}
-
-// The staging that a request with this id has started or repeated; nothing if there is none.
-std::string staging_of_request(const Records& records, const api::StageRequest& request) {
-  for (const auto& [name, event] : records.events.all()) {
-    if (request.request_id() == 0 || event.record.request_id() != request.request_id()) continue;
-    // The event has the places, since a drain that has finished keeps no staging.
-    const Names staged = absl::StrSplit(event.record.subject(), ' ');
-    const DrainRecord* earlier = records.ledger.drains.find(event.record.drain());
-    const auto is_its = [&](const auto& place) {
-      return has(earlier->staging().places(), place) || staged.contains(place) ||
-             staged.contains(records.rack_of(place));
-    };
-    if (earlier != nullptr && event.record.kind() == "staging" &&
-        std::ranges::all_of(request.places(), is_its))
-      return event.record.drain();
-    throw Error(Error::kConflict, "that request_id has been used for another request");
-  }
-  return "";
 }
 
 }  // namespace
@@ -130,19 +112,21 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
   const auto reconciler = co_await coordinator_.informed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   const ledger::Ledger& ledger = records_.ledger;
+  DrainRecord outline;
+  outline.set_kind(DrainRecord::STAGE_PAGES);
+  *outline.mutable_staging()->mutable_places() = request.places();
+  const RequestId request_id(records_, request.request_id(), outline);
   auto permit = co_await reconciler->await_turn();
   if (reconciler->last_withdrawal > asked)
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   std::string id;
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    id = staging_of_request(records_, request);
+    id = request_id.earlier_drain();
     if (!id.empty()) return {};
     DrainRecord record = draft_staging(reconciler->cluster, request);
     id = record.gang().id();
     const bool is_new = record.coordinator_term() == 0;
     if (is_new) {
-      if (ledger.drains.revision(id) != 0 || ledger.retired.revision(id) != 0)
-        throw Error(Error::kConflict, "that request_id has started drain {}", id);
       check_may_open_another(records_);
       record.set_started_by(actor);
       record.set_started_unix_ms(unix_ms());
@@ -154,9 +138,8 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
         fmt::format("{}, with a cap of {}{}{}", is_new ? "started" : "repeated",
                     format_bit_rate(record.cap_bits_per_second()),
                     record.reason().empty() ? "" : ": ", record.reason());
-    Event event{actor, "staging", listed(record.staging().places()), id, text};
-    event.request_id = request.request_id();
-    return event;
+    request_id.stage_job(transaction, id);
+    return Event{actor, "staging", listed(record.staging().places()), id, text};
   });
   permit.reset();
   if (request.has_cap_bits_per_second()) co_await reconciler->cluster.racks.await_caps();

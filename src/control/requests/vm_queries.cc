@@ -1,7 +1,7 @@
 #include "control/requests/vm_queries.h"
 
-#include "control/requests/drain_request.h"
-#include "control/requests/guest_state.h"
+#include "control/places/drain_request.h"
+#include "control/recover/guest_state.h"
 
 namespace gangway::control {
 namespace {
@@ -30,7 +30,8 @@ api::AllVms list_matching(const ClusterView& cluster, const api::ListVms& filter
     }
   }
   for (const std::string& host : cluster.inventory.silent_hosts()) {
-    if (is_there(host)) found.add_silent_hosts(host);
+    // One whose record is unreadable may be in any rack.
+    if (is_there(host) || cluster.records.rack_of(host).empty()) found.add_silent_hosts(host);
   }
   return found;
 }
@@ -42,7 +43,7 @@ api::VmDetails details_of(const ClusterView& cluster, const std::string& guest) 
   *details.mutable_vm() =
       vm != all.vms().end() ? *vm : describe_guest(cluster, existing(cluster.records, guest));
   std::multimap<int64_t, const proto::MoveRecord*> moves;
-  for (const auto& [name, stored] : cluster.ledger.moves.all()) {
+  for (const auto& [name, stored] : cluster.ledger.moves.readable()) {
     const proto::MoveRecord& move = stored.record;
     const std::string& uuid = move.domain().definition().libvirt().uuid();
     if (!move.gang().empty() && uuid == details.vm().uuid() &&
@@ -51,6 +52,7 @@ api::VmDetails details_of(const ClusterView& cluster, const std::string& guest) 
     }
   }
   for (const auto& [opened, move] : moves) *details.add_moves() = *move;
+  details.set_may_lack_older_moves(!cluster.ledger.retired.readable().empty());
   return details;
 }
 

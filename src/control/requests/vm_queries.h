@@ -1,7 +1,7 @@
 // The answers to `gangway vm list` and `gangway vm show`. Each throws for a name that is not known.
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {

@@ -1,6 +1,7 @@
 #include "control/requests/whereabouts.h"
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -51,6 +52,23 @@ Task<proto::DomainLocation> locate_domain(Coordinator& coordinator, uint64_t mov
   proto::DomainLocation location;
   location.set_host(co_await host_after(cluster, verdict, caller));
   co_return location;
+}
+
+Task<proto::Done> check_old_copy(Coordinator& coordinator, std::string uuid, std::string new_host) {
+  if (!ledger::is_uuid(uuid)) throw Error(Error::kInvalid, "that is no UUID");
+  const auto reconciler = co_await coordinator.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  Names hosts = cluster.inventory.owners_of(uuid);
+  hosts.insert(new_host);  // a definition alone does not show that its host has the disks
+  std::string silent;
+  for (const std::string& host : hosts) {
+    std::optional<bool> runs;
+    if (cluster.racks.live(host)) runs = co_await runs_on(cluster, host, uuid);
+    if (runs.value_or(false)) co_return proto::Done();
+    if (!runs) silent = host;
+  }
+  if (silent.empty()) co_return proto::Done();
+  throw Error(Error::kDenied, "its domain may be on {:.100}, which does not answer", silent);
 }
 
 }  // namespace gangway::control

@@ -1,13 +1,14 @@
 #include "control/roll/roller.h"
 
 #include "control/drain/report.h"
-#include "control/requests/cordons.h"
+#include "control/places/cordons.h"
+#include "control/places/drain_request.h"
+#include "control/places/hosts_back.h"
+#include "control/places/rack_steps.h"
+#include "control/places/start_bans.h"
 #include "control/requests/drain_api.h"
-#include "control/requests/drain_request.h"
-#include "control/roll/going_down.h"
-#include "control/roll/hosts_back.h"
-#include "control/roll/rack_steps.h"
 #include "control/roll/staging_ahead.h"
+#include "control/state/request_ids.h"
 
 namespace gangway::control {
 namespace {
@@ -20,7 +21,7 @@ constexpr Duration kPatience = 2min;
 constexpr Duration kSaveInterval = 10s;  // of a step's length, which must outlast its client
 
 bool needs_check(const Roll::Rack& rack) {
-  return rack.step() == Roll::Rack::CHECKING || ledger::awaits_hosts(rack);
+  return rack.step() == Roll::Rack::CHECKING || awaits_hosts(rack);
 }
 
 }  // namespace
@@ -34,10 +35,11 @@ const Roll& stored_roll(const Records& records, const std::string& id) {
 Roller::Roller(Coordinator& coordinator, const std::string& id, std::string actor)
     : coordinator_(coordinator),
       actor_(std::move(actor)),
-      roll_(stored_roll(cluster_.records, id)) {}
+      roll_(with_boots_of_holds(cluster_.records, stored_roll(cluster_.records, id))) {}
 
 Task<> Roller::take_over(api::RollRequest request) {
-  if (has_had_runner(roll_, request.runner())) co_return;  // a repeat
+  const RequestId request_id(cluster_.records, request);
+  if (request_id.earlier() != nullptr) co_return;
   for (const auto* names : {&request.ran(), &request.rerun()}) {
     for (const std::string& name : *names) {
       if (rack_named(name).step() == Rack::RUNNING) continue;
@@ -47,22 +49,17 @@ Task<> Roller::take_over(api::RollRequest request) {
                   name);
     }
   }
-  // The administrator who has had the roll so far may be going on by hand in these racks.
-  Names relied_on;
-  const std::string former = roll_.started_by();
   roll_.set_started_by(actor_);
   for (Rack& rack : *roll_.mutable_racks()) {
-    if (former != actor_ && rack.step() >= Rack::DRAINED && rack.step() != Rack::DONE &&
-        !has(request.ran(), rack.name()))
-      relied_on.insert(rack.name());
     if (cluster_.records.open_drains().contains(rack.drain()))
-      check_may_join(reconciler_->record_of(rack.drain()), request.drain());
+      check_may_join(reconciler_->record_of(rack.drain()), changed_limits(roll_, request));
     count_interrupted_work(cluster_.records, roll_, rack);
     for (Roll::Boot& boot : *rack.mutable_boots()) {
       const bool has_run = rack.step() > Rack::RUNNING || has(request.ran(), rack.name());
-      boot.set_must_end(ledger::must_end(roll_, boot) || (has_run && request.await_reboot()));
+      boot.set_must_end(boot.must_end() || (has_run && request.await_reboot()));
     }
-    if (rack.step() == Rack::RUNNING) co_await note_shutdowns(cluster_, rack);
+    note_exemptions(request, rack);
+    if (rack.step() == Rack::RUNNING) co_await note_shutdowns(cluster_, *rack.mutable_boots());
     if (has(request.ran(), rack.name()) || needs_check(rack)) {
       set_step(rack, Rack::BOOTING);
     } else if (rack.step() == Rack::DRAINED || rack.step() == Rack::RUNNING) {
@@ -78,7 +75,15 @@ Task<> Roller::take_over(api::RollRequest request) {
   const bool is_new = roll_.request().runner() == 0;
   replace_request(roll_, request);
   const StageMore cordon = [&](etcd::Transaction& to) {
-    stage_cordons_for_repeat(cluster_.records, to, roll_, former, relied_on);
+    request_id.stage_job(to, roll_.id());
+    for (const Rack& rack : roll_.racks()) {
+      // A stopped roll's rack may have been uncordoned, and its check may order a reboot.
+      if (awaits_hosts(rack) &&
+          ledger::hold_of_roll(cluster_.records.place(rack.name()), roll_.id()) == nullptr)
+        stage_place(cluster_.records, to, rack.name(),
+                    place_event::Take{holder(), reason_of(roll_)});
+      if (has(request.ran(), rack.name())) stage_hold(to, rack, /*former_owner_is_done=*/true);
+    }
   };
   co_await save_with(listed(request.racks()), is_new ? "" : "goes on", cordon);
 }
@@ -90,12 +95,13 @@ Task<> Roller::cancel(bool has_ended) {
     co_await save(listed(roll_.request().racks()), "cancelled");
   }
   if (!has_ended) co_return;
-  const Names in_doubt = racks_going_down(cluster_.records, roll_);
-  for (const std::string& name : in_doubt) {
-    Rack& rack = rack_named(name);
+  for (Rack& rack : *roll_.mutable_racks()) {
+    if (!is_out(rack)) continue;
+    const Hold* hold = ledger::hold_of_roll(known_place(cluster_.records, rack.name()), roll_.id());
+    if (hold == nullptr || !ledger::may_be_going_down(*hold, boots_in(cluster_.records))) continue;
     rack.set_failure("the roll was cancelled, and its command has ended");
     rack.clear_boots();
-    co_await save(name, "its command has ended, and no host is yet to go down");
+    co_await save(rack.name(), "its command has ended, and no host is yet to go down");
   }
 }
 
@@ -115,9 +121,9 @@ Task<> Roller::advance(api::AdvanceRoll request) {
         cluster_.records.hosts_in(rack.name()).empty() &&
         !may_be_going_down(cluster_.records, roll_, rack) &&
         cluster_.ledger.hosts.unreadable().empty()) {
-      co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
+      co_await leave_out(rack);
     }
-    if (roll_.state() == Roll::RUNNING && ledger::awaits_hosts(rack)) co_await await_hosts(rack);
+    if (roll_.state() == Roll::RUNNING && awaits_hosts(rack)) co_await await_hosts(rack);
     if (is_at(rack, Rack::RETURNING) && rack.boots().empty()) co_await reopen(rack);
   }
   if (roll_.state() == Roll::RUNNING) co_await start_next_racks();
@@ -135,6 +141,18 @@ Task<> Roller::advance(api::AdvanceRoll request) {
       co_await allow_command(rack);
     }
   }
+}
+
+// For a rack that has no host under its name.
+Task<> Roller::leave_out(Rack& rack) {
+  for (const std::string& name : cluster_.ledger.spellings_of(rack.name())) {
+    if (cluster_.records.hosts_in(name).empty()) continue;
+    const std::string why = fmt::format(
+        "its hosts now call it {0}; cancel this roll, and go on with a new one that names {0}",
+        name);
+    co_return co_await stop(rack, Roll::HOSTS, why);
+  }
+  co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
 }
 
 // The uplinks are idle from the start of the last command until the racks take guests again.
@@ -160,14 +178,15 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   if (!is_check && outcome.step() != Rack::RUNNING)
     throw Error(Error::kInvalid, "only the steps RUNNING and CHECKING have outcomes");
   if (rack.step() != outcome.step() || !rack.failure().empty()) co_return;  // a repeat
-  co_await note_shutdowns(cluster_, rack);
+  co_await note_shutdowns(cluster_, *rack.mutable_boots());
   if (!outcome.failure().empty()) {
     count_work(rack);
     const std::string reason =
         fmt::format("its {} {}", is_check ? "check" : "command", excerpt(outcome.failure()));
     co_return co_await stop(rack, is_check ? Roll::CHECK : Roll::COMMAND, reason);
   }
-  if (const Names due = reboots_due(cluster_.records, roll_, rack); is_check && !due.empty())
+  const Names due = ledger::reboots_due(rack.boots(), boots_in(cluster_.records));
+  if (is_check && !due.empty())
     co_return co_await stop(rack, Roll::HOSTS, *due.begin() + " is about to go down");
   if (is_check && !is_open(roll_))
     co_return co_await stop(rack, Roll::CHECK, "the roll was cancelled, and its check has ended");
@@ -211,7 +230,7 @@ Task<> Roller::start_next_racks() {
   for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
   const StageMore cordon = [&](etcd::Transaction& to) {
     for (const std::string& name : names)
-      stage_cordon_for_roll(cluster_.records, to, name, roll_.started_by());
+      stage_place(cluster_.records, to, name, place_event::Take{holder(), reason_of(roll_)});
   };
   co_await save_with("", "", cordon);
 }
@@ -238,10 +257,9 @@ Task<> Roller::start_drain(Rack& rack) {
   }
   api::Drain drain;
   DrainApi drains(coordinator_);
-  const std::string holder = ledger::kRoll;
   const std::function<void()> check = [this] { check_unchanged(); };
   if (const auto error =
-          co_await try_await(drains.start_drain_for(request, actor_, holder, check), drain)) {
+          co_await try_await(drains.start_drain_for(request, actor_, holder(), check), drain)) {
     if (error->kind() == Error::kUnknown) throw Error(*error);
     const Duration patience = error->kind() == Error::kConflict ? kPatience : 0s;
     co_return co_await wait_or_stop(rack, patience, Roll::REFUSED, error->what());
@@ -274,7 +292,8 @@ Task<bool> Roller::is_safe(Rack& rack) {
   request.set_id(rack.drain());
   const api::Drain drain = co_await DrainApi(coordinator_).watch_drain(request);
   if (drain.safe_to_switch_off()) {
-    if (has_rolls_cordon(cluster_.records, rack.name())) co_return true;
+    if (ledger::hold_of_roll(known_place(cluster_.records, rack.name()), roll_.id()) != nullptr)
+      co_return true;
     co_await enter(rack, Rack::DRAINING);  // it is safe only while somebody else keeps it so
     co_return false;
   }
@@ -286,7 +305,7 @@ Task<bool> Roller::is_safe(Rack& rack) {
 }
 
 // The store may be slow to take the step, and until then the rack can be uncordoned. So it is found
-// safe a second time.
+// safe a second time, and by then no domain can start there.
 Task<> Roller::allow_command(Rack& rack) {
   if (rack.step() == Rack::DRAINED) {
     if (!co_await is_safe(rack)) co_return;
@@ -296,13 +315,20 @@ Task<> Roller::allow_command(Rack& rack) {
     note_boots(cluster_, roll_, rack);
     co_await enter(rack, Rack::RUNNING, "is safe to switch off, and its command is to run");
   }
-  if (co_await is_safe(rack)) roll_.set_run_now(rack.name());
+  const std::string why = co_await ban_starts(cluster_, rack.name());
+  if (!co_await is_safe(rack)) co_return;
+  if (!why.empty()) co_return co_await wait_or_stop(rack, kPatience, Roll::GUESTS, why);
+  if (has_new_boot(cluster_.records, rack)) {  // which is not the work of the command
+    note_boots(cluster_, roll_, rack);
+    co_return co_await save("", "");
+  }
+  roll_.set_run_now(rack.name());
 }
 
 Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
   const std::string before = rack.SerializeAsString();
-  const std::string why = co_await why_hosts_are_not_back(cluster_, roll_, rack);
+  const std::string why = co_await why_hosts_are_not_back(cluster_, *rack.mutable_boots());
   if (why.empty() && rack.step() == Rack::RETURNING) {
     rack.clear_boots();
     co_return co_await enter(rack, Rack::RETURNING);
@@ -315,9 +341,9 @@ Task<> Roller::await_hosts(Rack& rack) {
 Task<> Roller::reopen(Rack& rack) {
   if (roll_.request().return_guests() || !rack.drain().empty())
     co_return co_await follow_drain(rack);
-  // Its own cordon is the roll's to lift, whoever has taken another meanwhile.
+  // Its own hold is the roll's to lift, whoever has taken another meanwhile.
   const auto uncordon = [&] {
-    return Uncordon(cluster_.records, {rack.name()}, {.holder = ledger::kRoll});
+    return Uncordon(cluster_.records, {rack.name()}, {.holder = holder()});
   };
   const Names hosts = cluster_.records.hosts_in(rack.name());
   const proto::DrainRecord* other =
@@ -326,7 +352,8 @@ Task<> Roller::reopen(Rack& rack) {
     const std::string why = fmt::format("drain {} is emptying it again", other->gang().id());
     co_return co_await wait_or_stop(rack, kPatience, Roll::REFUSED, why);
   }
-  *rack.mutable_cordoned_for() = uncordon().check().at(rack.name()).holders();
+  const Names left = ledger::owners_of(uncordon().check().at(rack.name()));
+  rack.mutable_cordoned_for()->Assign(left.begin(), left.end());
   set_step(rack, Rack::DONE);
   const StageMore lift = [&](etcd::Transaction& to) { uncordon().stage(to); };
   std::string text = "is done";
@@ -369,8 +396,15 @@ Task<> Roller::stop(Rack& rack, Roll::Cause cause, std::string reason) {
 }
 
 void Roller::check_unchanged() const {
-  if (stored_roll(cluster_.records, roll_.id()).SerializeAsString() != stored_)
+  const Records& records = cluster_.records;
+  if (with_boots_of_holds(records, stored_roll(records, roll_.id())).SerializeAsString() != stored_)
     throw Error(Error::kUnknown, "roll {} has just changed; try again", roll_.id());
+}
+
+void Roller::stage_hold(etcd::Transaction& to, const Rack& rack, bool former_owner_is_done) const {
+  stage_place(cluster_.records, to, rack.name(),
+              place_event::Advance{holder(), state_of_hold(roll_, rack), rack.boots(),
+                                   former_owner_is_done});
 }
 
 // It takes its turn, so an uncordon either sees the new step or is seen by the next check.
@@ -378,16 +412,23 @@ Task<> Roller::save_with(std::string subject, std::string text, StageMore stage_
   roll_.set_changed_unix_ms(unix_ms());
   Roll record = roll_;
   for (Rack& rack : *record.mutable_racks()) rack.clear_waiting_for();
-  const auto permit = co_await reconciler_->await_turn();
+  std::optional permit = co_await reconciler_->await_turn();
   const Records& records = cluster_.records;
+  const Names banned = banned_hosts(records, roll_.id());
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     check_unchanged();
     records.rolls.put(transaction, roll_.id(), records.rolls.revision(roll_.id()), record);
     if (stage_more) stage_more(transaction);
+    for (const Rack& rack : roll_.racks()) {
+      if (is_out(rack) || ledger::hold_of_roll(records.place(rack.name()), roll_.id()) != nullptr)
+        stage_hold(transaction, rack);
+    }
     if (text.empty()) return {};
     return Event{actor_, "roll", subject, "", text};
   });
   stored_ = record.SerializeAsString();
+  permit.reset();
+  co_await lift_start_bans(cluster_, roll_.id(), banned);
 }
 
 }  // namespace gangway::control

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "control/coordinator.h"
-#include "control/reconciler.h"
+#include "control/coordinator/coordinator.h"
+#include "control/coordinator/reconciler.h"
+#include "control/state/places.h"
 #include "proto/roll.pb.h"
 
 namespace gangway::control {
@@ -31,6 +32,7 @@ class Roller {
   Task<> start_drain(Rack& rack);
   Task<> await_hosts(Rack& rack);
   Task<> reopen(Rack& rack);
+  Task<> leave_out(Rack& rack);
   Task<> allow_command(Rack& rack);
   Task<bool> is_safe(Rack& rack);
 
@@ -38,13 +40,16 @@ class Roller {
   Task<> enter(Rack& rack, Rack::Step step, std::string text = "");
   Task<> wait_or_stop(Rack& rack, Duration patience, api::Roll::Cause cause, std::string reason);
   Task<> stop(Rack& rack, api::Roll::Cause cause, std::string reason);
-  // There is no event without a text. `stage_more` adds to the same transaction.
+  // There is no event without a text. `stage_more` adds to the same transaction, before the
+  // roll's holds follow its steps.
   using StageMore = std::function<void(etcd::Transaction&)>;
   Task<> save(std::string subject, std::string text) {
     return save_with(std::move(subject), std::move(text), nullptr);
   }
   Task<> save_with(std::string subject, std::string text, StageMore stage_more);
   void check_unchanged() const;
+  Holder holder() const { return {roll_.started_by(), roll_.id()}; }
+  void stage_hold(etcd::Transaction& to, const Rack& rack, bool former_owner_is_done = false) const;
 
   Coordinator& coordinator_;
   const std::shared_ptr<Reconciler> reconciler_ = coordinator_.reconciler();

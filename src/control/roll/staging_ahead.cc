@@ -1,18 +1,16 @@
 #include "control/roll/staging_ahead.h"
 
-#include "control/reconciler.h"
-#include "control/requests/route_request.h"
+#include "control/coordinator/reconciler.h"
+#include "control/places/rack_steps.h"
 #include "control/requests/staging_api.h"
-#include "control/reserves.h"
-#include "control/staging/record.h"
+#include "control/state/reserves.h"
+#include "control/state/staging_record.h"
 #include "page/digest.h"
 
 namespace gangway::control {
 namespace {
 
 using api::Roll;
-
-std::string reason_of(const Roll& roll) { return "roll " + roll.id(); }
 
 // Unless they return, guests are to go to racks that are done. Those that find no room there now
 // will go to the racks that are being worked on, and cannot be staged.
@@ -28,7 +26,7 @@ api::StageRequest request_for(const Roll& roll, const std::string& rack) {
   if (asked.has_stage_cap_bits_per_second())
     request.set_cap_bits_per_second(asked.stage_cap_bits_per_second());
   if (asked.drain().has_cpu_cores()) request.set_cpu_cores(asked.drain().cpu_cores());
-  request.set_reason(reason_of(roll));
+  request.set_reason(staging_reason_of(roll));
   request.set_request_id(page::hash_text(roll.id() + rack));
   return request;
 }
@@ -39,7 +37,8 @@ Names racks_that_stay(const Records& records, const Names& next, uint64_t cap) {
   const Reserves reserves(records);
   Names racks;
   for (const auto& [rack, hosts] : records.racks()) {
-    if (!next.contains(rack) && !records.place(rack).cordoned() && reserves.lowest_cap(rack) <= cap)
+    if (!next.contains(rack) && records.cordons_of_rack(rack).empty() &&
+        reserves.lowest_cap(rack) <= cap)
       racks.insert(rack);
   }
   return racks;
@@ -109,22 +108,6 @@ Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string ac
     has_started = true;
   }
   co_return has_started;
-}
-
-Names visitors_of(const Records& records, const proto::DrainRecord& staging) {
-  Names visitors;
-  for (const auto& [id, stored] : records.rolls.all()) {
-    const Roll& roll = stored.record;
-    if (staging.reason() != reason_of(roll) || !roll.request().return_guests()) continue;
-    for (const Roll::Rack& rack : roll.racks()) {
-      if (rack.step() == Roll::Rack::DONE) continue;
-      for (const std::string& drain : rack.drains()) {
-        for (const auto& [guest, home] : guests_taken_from(records, rack.name(), drain))
-          visitors.insert(guest);
-      }
-    }
-  }
-  return visitors;
 }
 
 Task<> cancel_stagings(Coordinator& coordinator, Roll roll, std::string actor) {

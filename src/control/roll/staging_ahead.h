@@ -1,7 +1,7 @@
 // A roll stages its next racks while the administrator's command works on the present ones.
 #pragma once
 
-#include "control/coordinator.h"
+#include "control/coordinator/coordinator.h"
 #include "proto/roll.pb.h"
 
 namespace gangway::control {
@@ -9,10 +9,6 @@ namespace gangway::control {
 // Starts one staging for each of the next racks, unless it has had one, and notes that in `roll`.
 // Returns whether it has started any. A staging that cannot start never stops the roll.
 Task<bool> stage_next_racks(Coordinator& coordinator, api::Roll& roll, std::string actor);
-
-// If this is a roll's staging: the guests that the roll will take home before it drains another
-// rack.
-Names visitors_of(const Records& records, const proto::DrainRecord& staging);
 
 // Cancels the stagings that no drain has adopted.
 Task<> cancel_stagings(Coordinator& coordinator, api::Roll roll, std::string actor);

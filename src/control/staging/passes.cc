@@ -1,6 +1,8 @@
 #include "control/staging/passes.h"
 
-#include "control/staging/record.h"
+#include "control/scheduler/decide.h"
+#include "control/state/staging_record.h"
+#include "ledger/rules/domains.h"
 #include "ledger/rules/fetches.h"
 
 namespace gangway::control {
@@ -8,8 +10,8 @@ namespace {
 
 using proto::StagePass;
 
-// The rack's leader starts as many of these as fill its uplink.
-constexpr uint32_t kOrdersForRack = 24;
+// A rack has twice as many passes as it would have moves, since none is replaced before its end.
+constexpr int kMostOrdersForRack = 24;
 constexpr uint32_t kOrdersForHost = 4;
 // By then a leader has been told of a withdrawal, and has said whether it had started that pass.
 constexpr Duration kWithdrawalDelay = 3s;
@@ -25,7 +27,7 @@ StagePass ending(StagePass::Outcome outcome, std::string reason = "") {
 
 void Passes::add(const proto::DrainRecord& staging, const proto::StagedGuest& guest,
                  double core_bytes) {
-  const auto& destination = value_at(cluster_.ledger.hosts.all(), guest.destination()).record;
+  const auto& destination = value_at(cluster_.ledger.hosts.readable(), guest.destination()).record;
   Pass& pass = passes_.emplace_back();
   pass.source_rack = cluster_.records.rack_of(guest.source());
   pass.round = staging.staging().round();
@@ -108,7 +110,7 @@ std::optional<StagePass> Passes::result_of(const Pass& pass) const {
 
 std::string Passes::drain_that_uses(const RackSpec& rack) const {
   for (const proto::Gang& gang : rack.gangs) {
-    const proto::DrainRecord& drain = value_at(cluster_.ledger.drains.all(), gang.id()).record;
+    const proto::DrainRecord& drain = value_at(cluster_.ledger.drains.readable(), gang.id()).record;
     if (!gang.is_staging() && drain.state() != proto::DrainRecord::PAUSED) return gang.id();
   }
   return "";
@@ -126,17 +128,14 @@ void Passes::list(Pass& pass, uint64_t cap, std::map<std::string, RackSpec>& spe
   hold_cap(cap, from);
   hold_cap(cap, to);
   to.senders.insert(pass.source_rack);
-  if (order.id() == 0 && value_at(ordered_from_, pass.source_rack) < kOrdersForRack &&
+  const uint32_t most = std::min(kMostOrdersForRack, 2 * moves_for_cap(cap / 8.0));
+  if (order.id() == 0 && value_at(ordered_from_, pass.source_rack) < most &&
       value_at(ordered_from_, order.source()) < kOrdersForHost &&
       cluster_.racks.expects_staging(order.destination_rack(), order.gang(), cap)) {
     order.set_id(random_id());
     for (const auto& each : {pass.source_rack, order.source()}) add_count(ordered_from_, each, +1);
   }
-  if (order.id() == 0) {
-    from.unordered_bytes += order.core_bytes();
-  } else if (!pass.withdrawn) {
-    from.orders.push_back(order);
-  }
+  if (order.id() != 0 && !pass.withdrawn) from.orders.push_back(order);
 }
 
 Passes::Work Passes::work() const {
@@ -145,7 +144,8 @@ Passes::Work Passes::work() const {
     work.racks.insert({pass.source_rack, pass.order.destination_rack()});
     if (cluster_.racks.progress(pass.source_rack, pass.order.id()) == nullptr) continue;
     if (const proto::GuestRecord* guest = cluster_.records.guest(pass.order.guest()))
-      work.bytes += guest->definition().memory_bytes();
+      work.bytes +=
+          guest->definition().memory_bytes() + ledger::local_bytes_of(guest->definition());
   }
   return work;
 }

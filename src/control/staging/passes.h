@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "control/cluster_view.h"
+#include "control/fleet/cluster_view.h"
 
 namespace gangway::control {
 

@@ -3,8 +3,8 @@
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
 #include "control/drain/resend_counter.h"
-#include "control/roll/staging_ahead.h"
-#include "control/staging/record.h"
+#include "control/places/rack_steps.h"
+#include "control/state/staging_record.h"
 
 namespace gangway::control {
 namespace {
@@ -20,6 +20,9 @@ constexpr Duration kFirstRetry = 1s;
 // that it does not know of, and those send only what has changed.
 constexpr Duration kStoreInterval = 10s;
 constexpr Duration kRest = 50ms;
+// Passes go on in a rack that is out of reach, even after their round has ended. Once they are
+// withdrawn, their last pages have this long to cross under the cap.
+constexpr Duration kLastPages = 3s;
 
 std::string shortfall_of(const StagePass& pass) {
   if (pass.outcome() == StagePass::DONE) return "";
@@ -68,7 +71,9 @@ void Stager::step(std::map<std::string, RackSpec>& specs) {
       specs[rack].gangs.push_back(current.gang());
       // An earlier coordinator's passes may still be sending while this one plans. The count of
       // resends uses the uplinks too.
-      if (passes_.empty() && (!is_ready(staging) || is_ending()))
+      if (!cluster_.racks.reachable(rack)) strays_until_[rack] = now() + kLastPages;
+      const bool may_have_strays = now() < value_at(strays_until_, rack);
+      if (may_have_strays || (passes_.empty() && (!is_ready(staging) || is_ending())))
         passes_.hold_cap(current.cap_bits_per_second(), specs[rack]);
       if (!uplinks_at_start_.contains(rack)) uplinks_at_start_[rack] = cluster_.racks.uplink(rack);
     }
@@ -247,7 +252,7 @@ Task<> Stager::finish() {
     if (!is_staging(next) || !is_ending() || news_ != counted_news) return {};
     const bool is_cancelled = next.state() == DrainRecord::CANCELLING;
     api::Drain summary = progress();
-    summary.MergeFrom(resends);
+    add_resends(resends, summary);
     next.set_state(DrainRecord::FINISHED);
     next.set_result(DrainRecord::CANCELLED);
     next.clear_vault_key();

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/drain/forecast.h"
-#include "control/drain/plan.h"
+#include "control/plan/forecast.h"
+#include "control/plan/plan.h"
 #include "control/staging/pass_watchdog.h"
 #include "control/staging/staged_hosts.h"
 
@@ -28,7 +28,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
 
  private:
   const proto::DrainRecord& record() const {  // empty if it is unreadable
-    return value_at(cluster_.ledger.drains.all(), id_).record;
+    return value_at(cluster_.ledger.drains.readable(), id_).record;
   }
   bool has_expired() const;
   bool is_ending() const;
@@ -70,6 +70,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
 
   Forecast forecast_;
   std::map<std::string, api::Uplink> uplinks_at_start_;
+  std::map<std::string, Time> strays_until_;  // by rack: passes that were given up may still send
 };
 
 }  // namespace gangway::control

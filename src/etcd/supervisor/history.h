@@ -10,6 +10,9 @@ namespace gangway::etcd {
 inline constexpr std::string_view kHistoryKey = "/gangway/history";
 // A supervisor writes this once for each restore. Its StoreMark's `store` names the backup.
 inline constexpr std::string_view kRestoredKey = "/gangway/former/restored";
+// A supervisor writes this after all members were down together. Their disks may then have been put
+// back to an earlier time, which nothing on them shows.
+inline constexpr std::string_view kRestartedKey = "/gangway/former/restarted";
 
 // A control host's daemon adds one at each start, and after each outage. These take 15 KB.
 constexpr int kMaxPastEras = 1000;

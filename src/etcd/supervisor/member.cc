@@ -14,6 +14,7 @@
 #include "etcd/supervisor/issuer.h"
 #include "etcd/supervisor/memory_file.h"
 #include "etcd/supervisor/revocations.h"
+#include "net/address.h"
 #include "net/network.h"
 
 namespace gangway::etcd {
@@ -171,7 +172,7 @@ void Member::start(const Members& cluster, const char* how) {
   GANGWAY_CHECK(child_ == 0);
   const std::string& address = settings_.members.at(settings_.name);
   const auto listen_url = [](const auto& endpoint) {  // etcd listens only on numeric addresses
-    return fmt::format("https://{}:{}", endpoint.address().to_string(), endpoint.port());
+    return "https://" + net::text_of(endpoint);
   };
   std::vector<std::string> peers;
   for (const auto& [name, at] : cluster) peers.push_back(name + "=" + peer_url(at));
@@ -215,22 +216,35 @@ void Member::start(const Members& cluster, const char* how) {
 }
 
 // The seal is written when the returned end of a pipe is closed, which etcd's death does. A process
-// of its own does that, since etcd also dies when the supervisor does.
+// of its own does that, since etcd also dies when the supervisor does. That process is safe from
+// the supervisor's signals before the seal is broken, or a kill in between would cost the vote.
 File Member::start_sealer() {
   wait_for_sealer();
-  const StoreDirectory::Seal seal = files_.break_seal();
+  const StoreDirectory::Seal seal = files_.next_seal();
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw system_error("starting etcd");
   const File input(ends[0]);
   File lifeline(ends[1]);
   sealer_ = spawn_child(
-      {"/bin/sh", "-c", R"(read -r _; printf %s "$1")", "gangway-seal", seal.text},
-      {{0, input.descriptor()}, {1, seal.file.descriptor()}, {3, lock_.descriptor()}}, [] {
-        setsid();
+      {"/bin/sh", "-c", R"(read -r _; printf %s "$1" >&4; printf %s "$1")", "gangway-seal",
+       seal.text},
+      {{0, input.descriptor()},
+       {1, seal.file.descriptor()},
+       {3, lock_.descriptor()},
+       {4, seal.expected.descriptor()}},
+      [] {
         prctl(PR_SET_PDEATHSIG, SIGCONT);  // if it were left stopped, it would keep the lock
         std::signal(SIGTERM, SIG_IGN);     // systemd sends it to every process of the service
-        return true;
+        return setsid() > 0;
       });
+  while (getsid(sealer_) != sealer_) {
+    if (waitpid(sealer_, nullptr, WNOHANG) != 0) {
+      sealer_ = 0;
+      throw Error(Error::kFailed, "starting etcd: gangway-seal has ended");
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  StoreDirectory::break_seal(seal);
   return lifeline;
 }
 

@@ -253,9 +253,19 @@ Task<> Membership::finish_rejoin() {
 }
 
 Task<> Membership::note_restore(uint32_t backup) {
-  const std::string key(kRestoredKey), history(kHistoryKey);
+  return note_in_new_era(std::string(kRestoredKey), backup);
+}
+
+Task<> Membership::note_restart() {
+  const Transaction is_unused{.expect = {{std::string(kHistoryKey), 0}}};
+  if (!(co_await own_.transact(is_unused)).succeeded)
+    co_await note_in_new_era(std::string(kRestartedKey), random_id());
+}
+
+Task<> Membership::note_in_new_era(std::string key, uint64_t id) {
+  const std::string history(kHistoryKey);
   proto::StoreMark note;
-  note.set_store(backup);
+  note.set_store(id);
   const std::string value = note.SerializeAsString();
   std::map<std::string, Entry> found{{history, {history}}};
   while (found[key].revision == 0 || found[key].value != value) {

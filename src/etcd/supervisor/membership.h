@@ -34,6 +34,7 @@ class Membership {
   Task<> finish_rejoin();
   // Writes kRestoredKey, unless another supervisor has done so for this backup.
   Task<> note_restore(uint32_t backup);
+  Task<> note_restart();  // writes kRestartedKey, unless the store has never been used
   // Makes that member the leader in place of this host's.
   Task<> hand_lead_to(std::string name);
 
@@ -59,6 +60,7 @@ class Membership {
   Task<Listing> as_seen_by_others();
 
  private:
+  Task<> note_in_new_era(std::string key, uint64_t id);
   Task<> take_turn(const PeerStates& answering);
   void check_has_moved(const std::string& member, const PeerStates& answering) const;
   void check_others(const Members& others, const PeerStates& answering) const;

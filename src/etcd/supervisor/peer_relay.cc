@@ -1,5 +1,7 @@
 #include "etcd/supervisor/peer_relay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/write.hpp>
 
 #include "etcd/room_limit.h"
@@ -12,12 +14,14 @@ namespace {
 
 using asio::ip::tcp;
 
-constexpr Duration kLookEvery = 250ms;
-// Longer than the time between two looks, one of which waits a second for a silent member.
-constexpr Duration kProofLasts = 1500ms;
-constexpr Duration kReadLimitEvery = 1s;  // while a member is behind
-constexpr size_t kMostConnections = 64;   // of one address; a member has about ten
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kResolveEvery = 30s;
+constexpr size_t kMostConnections = 64;  // of one address; a member has about ten
 constexpr size_t kPiece = 16 * kKiB;
+// A part of the room is kept for Raft's heartbeats and votes, which have a connection of their own
+// and are this small. Otherwise a burst of writes would cause an election.
+constexpr size_t kSmallPiece = 256;
+constexpr uint64_t kRoomForSmallPieces = 32 * kKiB;
 
 }  // namespace
 
@@ -38,8 +42,9 @@ void PeerRelay::start() {
   } catch (const boost::system::system_error& error) {
     throw Error(Error::kFailed, "listening on {}: {}", address, error.code().message());
   }
-  spawn("following the store's members", follow_members());
   spawn("following the room for catching up", follow_room());
+  for (const auto& [member, unused] : settings_.members)
+    spawn("following a member's address", follow_address(member));
   spawn("accepting the store's peers", [this]() -> Task<> {
     for (;; co_await sleep(kLookEvery)) co_await try_await(accept());
   });
@@ -63,7 +68,7 @@ Task<> PeerRelay::serve(Socket outer) {
     inner.set_option(tcp::no_delay(true));
   };
   const auto relay = [&](Socket& from, Socket& to) -> Task<> {
-    co_await try_await(copy(from, to, peer));
+    co_await try_await(copy(from, to, peer, /*is_for_peer=*/&to == &outer));
     std::ignore = from.close(gone);
     std::ignore = to.close(gone);
   };
@@ -77,46 +82,48 @@ Task<> PeerRelay::serve(Socket outer) {
   --peer.connections;
 }
 
-Task<> PeerRelay::copy(Socket& from, Socket& to, Peer& peer) {
+Task<> PeerRelay::copy(Socket& from, Socket& to, Peer& peer, bool is_for_peer) {
   for (std::string piece(kPiece, 0);;) {
     const size_t size = co_await from.async_read_some(asio::buffer(piece), asio::use_awaitable);
-    if (now() > std::max(all_current_until_, std::min(current_until_, peer.current_until)))
-      co_await peer.limiter.take(size, room_of_relay(size_for_room_));
+    if (size_for_room_ && (size > kSmallPiece || !peer.small.try_take(size, kRoomForSmallPieces))) {
+      const uint64_t room = room_of_relay(*size_for_room_) - kRoomForSmallPieces;
+      if (is_for_peer && peer.copies.is_too_many(size, room)) co_return;
+      co_await peer.limiter.take(size, room);
+    }
     co_await asio::async_write(to, asio::buffer(piece, size), asio::use_awaitable);
   }
 }
 
-Task<> PeerRelay::follow_room() {
-  for (;; co_await sleep(kLookEvery)) {
-    size_for_room_ = 0;
-    for (; now() > all_current_until_; co_await sleep(kReadLimitEvery))
-      size_for_room_ = co_await size_for_room(etcd_);
+Task<> PeerRelay::follow_address(std::string member) {
+  const std::string address = address_of(settings_.members.at(member), Port::kPeers);
+  for (tcp::endpoint found;; co_await sleep(kResolveEvery)) {
+    if (!co_await try_await(net::resolve(address, member, kResolveEvery), found))
+      addresses_[member] = found.address();
   }
 }
 
-// A member is up to date if it has all that the leader had at the look before.
-Task<> PeerRelay::follow_members() {
-  for (std::optional<uint64_t> leaders_index;; co_await sleep(kLookEvery)) {
-    const std::vector<Client::MemberHealth> members = co_await etcd_.health();
-    const std::optional<uint64_t> needed = std::exchange(leaders_index, std::nullopt);
-    const auto is_current = [&](const Client::MemberHealth& member) {
-      return member.voting && needed && member.index >= *needed;
-    };
-    if (std::ranges::all_of(members, is_current)) all_current_until_ = now() + kProofLasts;
-    for (const Client::MemberHealth& member : members) {
-      if (member.leader) leaders_index = std::max(leaders_index.value_or(0), member.index);
-      if (!is_current(member)) continue;
-      tcp::endpoint at;
-      if (member.name == settings_.name) {
-        current_until_ = now() + kProofLasts;
-      } else if (!co_await try_await(net::resolve(member.address, member.name, kLookEvery), at)) {
-        peers_[at.address()].current_until = now() + kProofLasts;
-      }
+void PeerRelay::note_logs(const std::vector<Client::MemberHealth>& members) {
+  for (const Client::MemberHealth& member : members) {
+    const auto address = addresses_.find(member.name);
+    if (address != addresses_.end() && peers_.contains(address->second))
+      peers_[address->second].copies.note_index(member.index);
+  }
+}
+
+Task<> PeerRelay::follow_room() {
+  for (std::optional<bool> was_limited;; co_await sleep(kLookEvery)) {
+    note_logs(co_await etcd_.health());  // which also notes the size of the database
+    size_for_room_ = co_await size_for_relay(etcd_);
+    if (const bool is_limited = size_for_room_.has_value();
+        std::exchange(was_limited, is_limited) != is_limited) {
+      spdlog::info("traffic between members is {}",
+                   is_limited ? "limited, since a control host may stand in a rack"
+                              : "not limited, since no control host stands in a rack");
     }
     for (auto each = peers_.begin(); each != peers_.end();) {
       Peer& peer = each->second;
       const bool is_unused =
-          peer.connections == 0 && peer.limiter.is_idle() && now() > peer.current_until;
+          peer.connections == 0 && peer.limiter.is_idle() && peer.small.is_idle();
       each = is_unused ? peers_.erase(each) : std::next(each);
     }
   }

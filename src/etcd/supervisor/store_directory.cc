@@ -175,13 +175,17 @@ void StoreDirectory::save_seen_history(const proto::SeenHistory& seen) const {
   replace_file(etcd() / "history", once + once);
 }
 
+StoreDirectory::Seal StoreDirectory::next_seal() const {
+  return {File::open(etcd() / "seal", O_WRONLY | O_CREAT),
+          File::open(expected_seal_.empty() ? "/dev/null" : expected_seal_, O_WRONLY | O_CREAT),
+          fmt::format("{:016x}", random_id())};
+}
+
 // In place, so that neither write needs room on the disk.
-StoreDirectory::Seal StoreDirectory::break_seal() {
-  Seal seal{File::open(etcd() / "seal", O_WRONLY | O_CREAT), fmt::format("{:016x}", random_id())};
-  if (!expected_seal_.empty()) replace_unsynced_file(expected_seal_, seal.text);
+void StoreDirectory::break_seal(const Seal& seal) {
+  seal.expected.write_at(0, as_bytes(seal.text));
   seal.file.write_at(0, as_bytes(kBrokenSeal));
   seal.file.sync();
-  return seal;
 }
 
 // A snapshot of the whole disk brings back even the times of its files.

@@ -13,7 +13,7 @@ namespace gangway::etcd {
 //     history       see seen_history()
 //     learner       see has_no_vote()
 //     restored      see restored_backup()
-//     seal          see break_seal()
+//     seal          see next_seal()
 //     voters        see voters()
 //     witness       see is_current()
 //   previous/       an earlier etcd/, until its replacement has caught up
@@ -65,13 +65,16 @@ class StoreDirectory {
   bool is_current() const;
   void forget_current();
 
-  // To be called before etcd starts. The disk is not current until `text` is written to `file`,
-  // which must be after etcd's last write. So no earlier snapshot of the disk can pass for it.
+  // Each start of etcd has a new seal, which must be broken first. The disk is then not current
+  // until `text` is written to both files, which must be after etcd's last write. So no earlier
+  // snapshot of the disk can pass for it.
   struct Seal {
     File file;
+    File expected;
     std::string text;
   };
-  Seal break_seal();
+  Seal next_seal() const;
+  static void break_seal(const Seal& seal);
 
  private:
   bool is_noted_as_learner() const;

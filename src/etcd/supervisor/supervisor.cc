@@ -305,10 +305,12 @@ class Supervisor {
   Task<> finish_rejoin() {
     const uint64_t state_id = state_id_;
     if (const auto backup = files_.restored_backup()) co_await membership_.note_restore(*backup);
+    if (owes_note_of_restart_) co_await membership_.note_restart();
     co_await membership_.finish_rejoin();
     co_await try_await(note_voters());
     if (state_id != state_id_) co_return;
     files_.forget_restored_backup();
+    owes_note_of_restart_ = false;
     member_.note_caught_up();
     rejoined_ = true;
     restarts_ = 0;
@@ -376,6 +378,7 @@ class Supervisor {
       cluster = co_await await_members(order.state_id());
     if (order.state_id() != state_id_) throw Error(Error::kConflict, "that order is out of date");
     const uint64_t state_id = renew_state_id();
+    owes_note_of_restart_ = order.how() != proto::StartMember::BOOTSTRAP;
     if (order.how() == proto::StartMember::BOOTSTRAP) {
       member_.start_bootstrap();
     } else if (order.how() == proto::StartMember::EMPTY) {
@@ -423,7 +426,8 @@ class Supervisor {
   uint64_t state_id_ = random_id();
   Time started_ = now();
   bool serving_ = false;
-  bool rejoined_ = false;  // it has been up to date since it was started
+  bool rejoined_ = false;              // it has been up to date since it was started
+  bool owes_note_of_restart_ = false;  // the recovery leader has started it
   int restarts_ = 0;
   Time next_complaint_ = now() + settings_.failure_timeout;
 };

@@ -59,7 +59,9 @@ class EmulatedGuest final : public DirectVmm {
   }
   std::optional<Time> resumed_at() const override { return resumed_at_; }
   bool quiesce() override { return ask("quiesce").empty(); }
-  void set_throttle(double share) override { ask(fmt::format("slow {}", share)); }
+  void set_throttle(double share, Time until) override {
+    ask(fmt::format("slow {} {}", share, to_seconds(until - now())));
+  }
   std::string save_device_state() override { return ask("save"); }
   void load_device_state(std::string_view state) override { ask("load " + std::string(state)); }
 

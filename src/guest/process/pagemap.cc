@@ -52,6 +52,7 @@ bool Pagemap::scan(uint64_t begin, uint64_t end, const Query& query,
                         .end = end,
                         .vec = reinterpret_cast<uintptr_t>(regions.data()),
                         .vec_len = std::min<uint64_t>(regions.size(), (end - begin) / kPageSize),
+                        .max_pages = query.stops_at_first ? 1U : 0U,
                         .category_inverted = query.inverted,
                         .category_mask = query.all,
                         .category_anyof_mask = query.any,
@@ -62,6 +63,7 @@ bool Pagemap::scan(uint64_t begin, uint64_t end, const Query& query,
     for (const Region& region : std::span(regions).first(count)) {
       begin = std::max(begin, region.end);  // some kernels say that they stopped before it
       visit(region);
+      if (query.stops_at_first) return true;
     }
   }
   return true;

@@ -42,6 +42,7 @@ class Pagemap {
     uint64_t returned = 0;
     bool must_be_tracked = false;
     bool protects = false;  // the pages that match
+    bool stops_at_first = false;
   };
   // Visits the regions that match, in order. Returns false if the kernel refuses.
   bool scan(uint64_t begin, uint64_t end, const Query& query,

@@ -8,9 +8,11 @@
 #include <unistd.h>
 
 #include <climits>
+#include <thread>
 
 #include "base/error.h"
 #include "guest/process/evidence.h"
+#include "guest/process/mappings.h"
 #include "guest/process/remote_userfaultfd.h"
 
 namespace gangway::guest {
@@ -36,14 +38,12 @@ bool is_on(int64_t file_system, const File& file) {
   return ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == file_system;
 }
 
-std::vector<procfs::Region> mappings_of(const Process& process) {
-  const auto maps = procfs::read(process.pid(), "maps");
-  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process.pid()));
-  return procfs::parse_maps(*maps);
-}
-
-bool overlap(const procfs::Region& region, const Block& block) {
-  return region.begin < block.address + block.bytes && block.address < region.end;
+std::vector<procfs::Region> mappings_of(const Process& process, const Block& block) {
+  auto regions =
+      procfs::regions_overlapping(process.pid(), block.address, block.address + block.bytes);
+  if (!regions)
+    throw system_error(fmt::format("reading the mappings of process {}", process.pid()));
+  return std::move(*regions);
 }
 
 }  // namespace
@@ -89,8 +89,10 @@ ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool ma
 }
 
 void ProcessMemory::look_at_mappings() const {
-  const std::vector<procfs::Region> regions = mappings_of(process_);
+  if (const auto numa = numa_setting_of(process_.pid()))
+    numa_ = std::make_shared<NumaSetting>(*numa);
   for (size_t i = 0; i < blocks_.size(); ++i) {
+    const std::vector<procfs::Region> regions = mappings_of(process_, blocks_[i]);
     uint64_t covered = blocks_[i].address;
     for (const procfs::Region& region : regions) {
       const bool is_anonymous = !region.shared && region.file.inode == 0;
@@ -105,10 +107,12 @@ void ProcessMemory::look_at_mappings() const {
 }
 
 bool ProcessMemory::has_hugetlb() const {
-  return std::ranges::any_of(mappings_of(process_), [&](const procfs::Region& region) {
-    const auto is_in = [&](const Block& block) { return overlap(region, block); };
-    if (region.file.inode == 0 || std::ranges::none_of(blocks_, is_in)) return false;
-    return is_on(HUGETLBFS_MAGIC, open_mapped(process_, region.begin, region.end));
+  const auto is_in_hugetlbfs = [&](const procfs::Region& region) {
+    return region.file.inode != 0 &&
+           is_on(HUGETLBFS_MAGIC, open_mapped(process_, region.begin, region.end));
+  };
+  return std::ranges::any_of(blocks_, [&](const Block& block) {
+    return std::ranges::any_of(mappings_of(process_, block), is_in_hugetlbfs);
   });
 }
 
@@ -136,6 +140,10 @@ std::vector<ProcessMemory::Run> ProcessMemory::runs_of(std::span<const PageNumbe
 // process_vm_readv pins the pages, and that undoes KSM's merging. /proc/PID/mem is half as fast.
 void ProcessMemory::read(std::span<const PageNumber> pages, MutableBytes into) const {
   GANGWAY_CHECK(into.size() >= pages.size() * kPageSize);
+  const bool may_allocate =
+      !std::ranges::all_of(is_anonymous_, [](const auto& is) { return is.load(); });
+  std::optional<OnGuestsNodes> nodes;
+  if (const auto numa = may_allocate ? numa_.load() : nullptr) nodes.emplace(*numa);
   if (!has_merged_pages()) return copy(/*writes=*/false, pages, into);
   for (const Run& run : runs_of(pages)) {
     const MutableBytes to = into.subspan(run.index * kPageSize, run.part.bytes);
@@ -157,6 +165,7 @@ bool ProcessMemory::has_merged_pages() const {
 
 void ProcessMemory::write(std::span<const PageNumber> pages, Bytes from) {
   GANGWAY_CHECK(from.size() >= pages.size() * kPageSize);
+  const auto nodes = join_numa_nodes();
   copy(/*writes=*/true, pages, from);
 }
 
@@ -211,17 +220,76 @@ std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> page
   return found;
 }
 
+// Calls visit(part, block, number of its first page) for the range's part in each block, while that
+// returns true.
+bool ProcessMemory::visit_parts(PageRange range, const auto& visit) const {
+  for (PageNumber i = 0, first = 0; i < blocks_.size(); first += blocks_[i++].bytes / kPageSize) {
+    const PageNumber begin = std::max(range.begin, first);
+    const PageNumber end = std::min<PageNumber>(range.end, first + blocks_[i].bytes / kPageSize);
+    if (begin >= end) continue;
+    const Block part{blocks_[i].address + uint64_t{begin - first} * kPageSize,
+                     uint64_t{end - begin} * kPageSize};
+    if (!visit(part, i, begin)) return false;
+  }
+  return true;
+}
+
+// The length of the hole with which the part begins, if the kernel can tell without a word for each
+// page. It then skips whole page tables that do not exist.
+std::optional<uint64_t> ProcessMemory::bytes_of_hole(Block part, size_t block) const {
+  constexpr Pagemap::Query kOwnMemory = {.inverted = Pagemap::kZeroPage,
+                                         .all = Pagemap::kZeroPage,
+                                         .any = Pagemap::kPresent | Pagemap::kSwapped,
+                                         .returned = Pagemap::kPresent,
+                                         .stops_at_first = true};
+  uint64_t bytes = part.bytes;
+  if (is_anonymous_[block]) {
+    const auto note = [&](const Pagemap::Region& region) { bytes = region.begin - part.address; };
+    if (!pagemap_.scan(part.address, part.address + part.bytes, kOwnMemory, note))
+      return std::nullopt;
+    throw_if_gone();
+    return bytes;
+  }
+  const Block& whole = blocks_[block];
+  const File file = open_mapped(process_, whole.address, whole.address + whole.bytes);
+  if (!is_shared_file_[block] || !is_on(TMPFS_MAGIC, file)) return 0;
+  const auto offset = static_cast<off_t>(part.address - whole.address);
+  const off_t data = ::lseek(file.descriptor(), offset, SEEK_DATA);
+  if (data < 0) return errno == ENXIO ? bytes : 0;
+  return std::min<uint64_t>(bytes, data - offset);
+}
+
+PageNumber ProcessMemory::end_of_hole(PageRange range) const {
+  PageNumber found = range.end;
+  visit_parts(range, [&](Block part, size_t block, PageNumber first) {
+    const PageNumber end = first + part.bytes / kPageSize;
+    const std::optional<uint64_t> bytes = bytes_of_hole(part, block);
+    found = bytes ? first + *bytes / kPageSize : Memory::end_of_hole({first, end});
+    return found == end;
+  });
+  return found;
+}
+
 // process_vm_writev allocates the pages before it copies, and here has nothing to copy from. Unlike
 // a real write, that cannot undo what another thread is placing.
 bool ProcessMemory::populate(PageRange range) {
   constexpr uint64_t kReserve = 64 * kMiB;
   if (procfs::available_memory() < kReserve) return false;
   throw_if_gone();
+  const auto nodes = join_numa_nodes();
   for (const Run& run : runs_of(numbers_in(range))) {
     const iovec nothing{nullptr, run.part.bytes}, there = remote(run.part);
     ::process_vm_writev(process_.pid(), &nothing, 1, &there, 1, 0);
   }
   return true;
+}
+
+std::shared_ptr<void> ProcessMemory::join_numa_nodes() const {
+  const std::shared_ptr<const NumaSetting> numa = numa_;
+  if (!numa) return nullptr;
+  auto nodes = std::make_shared<OnGuestsNodes>(*numa);
+  nodes->throw_if_refused();
+  return nodes;
 }
 
 // ---- Tracking
@@ -267,17 +335,11 @@ void ProcessMemory::stop_tracking() {
 
 std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect protect) {
   Changes changes;
-  bool tracked = dirty_log_ || soft_dirty_;
-  for (PageNumber i = 0, first = 0; tracked && i < blocks_.size(); ++i) {
-    const PageNumber begin = std::max(within.begin, first);
-    const PageNumber end = std::min<PageNumber>(within.end, first + blocks_[i].bytes / kPageSize);
-    const Block part{blocks_[i].address + uint64_t{begin - first} * kPageSize,
-                     uint64_t{end - begin} * kPageSize};
-    tracked = begin >= end ||
-              (soft_dirty_ ? soft_dirty_->take(part, begin, protect, changes)
-                           : dirty_log_->take(part, begin, !is_anonymous_[i], protect, changes));
-    first += blocks_[i].bytes / kPageSize;
-  }
+  const auto take = [&](Block part, size_t block, PageNumber first) {
+    return soft_dirty_ ? soft_dirty_->take(part, first, protect, changes)
+                       : dirty_log_->take(part, first, !is_anonymous_[block], protect, changes);
+  };
+  const bool tracked = (dirty_log_ || soft_dirty_) && visit_parts(within, take);
   throw_if_gone();
   return tracked ? std::optional(std::move(changes)) : std::nullopt;
 }
@@ -286,6 +348,7 @@ std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect pro
 // out pages that have been discarded or swapped out since, for which it would take memory back.
 bool ProcessMemory::restore_huge_pages() {
   constexpr uint64_t kBytesAtOnce = 64 * kMiB;
+  constexpr int kTries = 5;  // the second was always enough
   constexpr Pagemap::Query kResident = {.inverted = Pagemap::kZeroPage,
                                         .all = Pagemap::kPresent | Pagemap::kZeroPage,
                                         .returned = Pagemap::kPresent};
@@ -297,7 +360,11 @@ bool ProcessMemory::restore_huge_pages() {
   const auto join = [&](const Pagemap::Region& region) {
     if (region.end - region.begin < kHugePageBytes) return;
     const iovec range = remote({region.begin, region.end - region.begin});
-    ::syscall(SYS_process_madvise, process_.pidfd(), &range, 1, kCollapse, 0);
+    // The kernel says EAGAIN while anything else holds one of the pages for a moment.
+    for (int tries = 0; tries < kTries; ++tries, std::this_thread::sleep_for(5ms)) {
+      const long joined = ::syscall(SYS_process_madvise, process_.pidfd(), &range, 1, kCollapse, 0);
+      if (joined >= 0 || errno != EAGAIN) return;
+    }
   };
   if (!SoftDirtyBits::are_used()) pagemap_.scan(begin, end, kResident, join);
   for (uint64_t at = begin; SoftDirtyBits::are_used() && at < end; at += kHugePageBytes) {

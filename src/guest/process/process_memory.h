@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "guest/process/dirty_log.h"
+#include "guest/process/numa.h"
 #include "guest/process/process.h"
 #include "guest/process/soft_dirty.h"
 
@@ -27,8 +28,10 @@ class ProcessMemory final : public Memory {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   void write(std::span<const PageNumber> pages, Bytes from) override;
   std::vector<Residence> residence(std::span<const PageNumber> pages) const override;
+  PageNumber end_of_hole(PageRange range) const override;
   void look_at_mappings() const override;
   bool populate(PageRange range) override;
+  std::shared_ptr<void> join_numa_nodes() const override;
 
   Doubt start_tracking() override;
   void stop_tracking() override;
@@ -48,6 +51,8 @@ class ProcessMemory final : public Memory {
 
   bool has_hugetlb() const;
   std::vector<Run> runs_of(std::span<const PageNumber> pages) const;
+  bool visit_parts(PageRange range, const auto& visit) const;
+  std::optional<uint64_t> bytes_of_hole(Block part, size_t block) const;
   void find_holes_in_file(const Run& run, std::span<Residence> found) const;
   bool has_merged_pages() const;
   void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
@@ -65,6 +70,7 @@ class ProcessMemory final : public Memory {
   mutable std::vector<std::atomic<bool>> is_anonymous_;    // and private; for each block
   mutable std::vector<std::atomic<bool>> is_shared_file_;  // one mapping, from its start
   std::atomic<bool> is_hugetlb_ = false;
+  mutable std::atomic<std::shared_ptr<const NumaSetting>> numa_;  // null on a host with one node
 
   std::unique_ptr<DirtyLog> dirty_log_;
   std::unique_ptr<SoftDirtyBits> soft_dirty_;  // in its place

@@ -13,4 +13,12 @@ Task<> hash_in_background(std::shared_ptr<LocalGuest> guest);
 // lock. Returns false if the deadline came first; the next call then goes on from there.
 Task<bool> hash_stale_pages(LocalGuest& guest, Time deadline);
 
+// How a guest writes just now, by a sample of its pages. It errs on the low side.
+struct Writes {
+  double bytes_per_second = 0;  // these two as in PageTracker
+  double hot_pages = 0;
+  double changed_share = 0;  // of a page that it writes, on average; 0 if it hardly writes
+};
+Task<Writes> measure_writes(LocalGuest& guest);  // it takes half a second
+
 }  // namespace gangway::guest

@@ -8,7 +8,11 @@ namespace gangway::guest {
 using Pages = MemoryVerifier::Pages;
 
 MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt)
-    : guest_(guest), doubt_(std::move(doubt)), unchecked_(~page::PageSet(guest.pages())) {}
+    : guest_(guest),
+      doubt_(std::move(doubt)),
+      unchecked_(~page::PageSet(guest.pages())),
+      read_log_(std::make_shared<ReadLog>(guest.pages())),
+      outdated_reads_(guest.pages()) {}
 
 void MemoryVerifier::note_doubt(Doubt doubt) {
   if (!doubt_) doubt_ = std::move(doubt);
@@ -27,6 +31,7 @@ Task<> MemoryVerifier::clear_accumulated_changes(PageTracker::End end) {
   co_await guest_.tracker().scan(Priority::kNormal);
   if (!guest_.tracker().uses_kernel()) co_return;
   unchecked_.set();
+  has_swept_ = false;
   co_await guest_.tracker().start(end);
 }
 
@@ -50,27 +55,74 @@ Task<Duration> MemoryVerifier::quiesce() {
     note_doubt("the guest's I/O could not be quiesced");
   }
   unchecked_ |= guest_.tracker().take_reported();
+  take_set_pages();
+  outdated_reads_.reset();
+  read_log_->note_quiet_stop();
   has_quiesced_ = true;
   co_return stop;
 }
 
+page::PageSet MemoryVerifier::take_set_pages() {
+  page::PageSet set(guest_.pages());
+  guest_.table().take_changed(set);
+  unchecked_ |= set;
+  outdated_reads_ |= set;
+  return set;
+}
+
+void MemoryVerifier::take_transfers_reads() {
+  const page::PageSet matching = read_log_->take();
+  take_set_pages();
+  unchecked_ -= matching - outdated_reads_;
+}
+
 Task<Pages> MemoryVerifier::check_ahead() {
   // Without evidence, one check still spares the pause the writes that tracking has missed so far.
-  if (doubt_ && !unchecked_.all()) co_return Pages();
+  if (doubt_ && has_swept_) co_return Pages();
   GANGWAY_CHECK(doubt_ || has_quiesced());
-  guest_.table().take_changed(unchecked_);
-  pages_read_ahead_ = (unchecked_ - guest_.tracker().reported()).count();
+  take_transfers_reads();
+  const page::PageSet unreported = unchecked_ - guest_.tracker().reported();
+  pages_read_ahead_ = unreported.count();
   // The reported pages must be read in the pause anyway, but to skip a few would slow a sweep down.
-  Pages differing =
-      unchecked_.all() ? co_await read_all(Priority::kNormal)
-                       : co_await read(unchecked_ - guest_.tracker().reported(), Priority::kNormal);
+  Pages differing = has_swept_ && !unchecked_.all()
+                        ? co_await read(unreported, Priority::kNormal)
+                        : co_await sweep({unchecked_}, Priority::kNormal);
+  has_swept_ = true;
   unchecked_.reset();
-  for (const PageNumber page : differing) unchecked_.set(page);
+  note_differing(differing);
   co_return differing;
 }
 
+Task<Pages> MemoryVerifier::check_chunks(std::vector<PageRange> chunks) {
+  if (doubt_) co_return Pages();
+  GANGWAY_CHECK(has_quiesced());
+  take_transfers_reads();
+  co_return co_await read_chunks(std::move(chunks));
+}
+
+Task<Pages> MemoryVerifier::read_chunks(std::vector<PageRange> chunks) {
+  Pages differing = co_await sweep({unchecked_, chunks}, Priority::kNormal);
+  for (const PageRange& chunk : chunks) unchecked_.set(chunk.begin, chunk.end - chunk.begin, false);
+  note_differing(differing);
+  co_return differing;
+}
+
+void MemoryVerifier::note_differing(const Pages& pages) {
+  for (const PageNumber page : pages) {
+    unchecked_.set(page);
+    outdated_reads_.set(page);
+  }
+}
+
+// Until the first sweep, the pages that were never used count as unchecked too.
+size_t MemoryVerifier::pages_to_read_ahead() const {
+  const size_t unchecked = unchecked_.count();
+  const size_t unused = has_swept_ ? 0 : guest_.pages() - guest_.pages_in_use();
+  return unchecked - std::min(unchecked, unused);
+}
+
 size_t MemoryVerifier::pages_to_read_in_pause() const {
-  return doubt_ ? guest_.pages() : (unchecked_ | guest_.tracker().reported()).count();
+  return doubt_ ? guest_.pages_in_use() : (unchecked_ | guest_.tracker().reported()).count();
 }
 
 Task<Pages> MemoryVerifier::check_in_pause(const std::function<void()>& after_scan) {
@@ -108,9 +160,22 @@ Task<> MemoryVerifier::renew_evidence(Priority priority) {
 Task<> MemoryVerifier::check_arrived_pages() {
   constexpr size_t kManyOneIn = 16;  // of its pages: fewer are not worth another sweep
   co_await renew_evidence(Priority::kNormal);
-  if (!unchecked_.all() && unchecked_.count() > guest_.pages() / kManyOneIn)
+  if (guest_.memory().changes_accumulate()) co_await guest_.count_pages_in_use();
+  if (!unchecked_.all() && unchecked_.count() > guest_.pages_in_use() / kManyOneIn)
     co_await clear_accumulated_changes(PageTracker::End::kDestination);
   co_await check_ahead();
+}
+
+Task<> MemoryVerifier::check_filled_chunks(FilledChunks& filled) {
+  const std::vector<PageRange> chunks = filled.after(take_set_pages());
+  if (chunks.empty() || !can_check_chunks()) co_return;
+  PageTracker& tracker = guest_.tracker();
+  if (!tracker.has_started()) co_await tracker.start_unprotected();
+  co_await tracker.scan_chunks(chunks);
+  co_await inspect(Priority::kNormal);
+  unchecked_ |= tracker.take_reported();
+  if (doubt_) co_return;
+  co_await read_chunks(chunks);
 }
 
 // Without evidence, all memory is read now, since nothing can be repaired after loading. It is read
@@ -164,28 +229,32 @@ Task<std::optional<Pages>> MemoryVerifier::check_all() {
 
 // It ends by asking whether the evidence has held until now.
 Task<Pages> MemoryVerifier::read_unchecked_in_pause() {
-  guest_.table().take_changed(unchecked_);
+  take_set_pages();
   const page::PageSet pages = unchecked_ | guest_.tracker().reported();
   Pages differing = co_await read(pages, Priority::kUrgent);
   pages_read_in_pause_ += pages.count();
   unchecked_.reset();
-  for (const PageNumber page : differing) unchecked_.set(page);
+  note_differing(differing);
   note_doubt(guest_.tracker().failure());
   co_return differing;
 }
 
 Task<Pages> MemoryVerifier::read_all_in_pause() {
   const CoresReserved cores;
-  guest_.table().take_changed(unchecked_);
+  take_set_pages();
   Pages differing = co_await read_all(Priority::kUrgent);
   pages_read_in_pause_ += guest_.pages();
   unchecked_.reset();
-  for (const PageNumber page : differing) unchecked_.set(page);
+  note_differing(differing);
   co_return differing;
 }
 
 Task<Pages> MemoryVerifier::read_all(Priority priority) {
-  return guest_.sweep(priority, [this] { throw_if_cancelled(); });
+  return sweep({~page::PageSet(guest_.pages())}, priority);
+}
+
+Task<Pages> MemoryVerifier::sweep(Part part, Priority priority) {
+  return guest_.sweep(std::move(part), priority, [this] { throw_if_cancelled(); });
 }
 
 Task<Pages> MemoryVerifier::read(const page::PageSet& pages, Priority priority) {

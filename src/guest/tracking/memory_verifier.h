@@ -1,6 +1,8 @@
 #pragma once
 
 #include "guest/local_guest.h"
+#include "guest/tracking/filled_chunks.h"
+#include "guest/tracking/read_log.h"
 
 namespace gangway::guest {
 
@@ -33,9 +35,14 @@ class MemoryVerifier {
   Task<Duration> quiesce();
   bool has_quiesced() const { return has_quiesced_; }
 
+  // For the transfer. What that reads after a quiet stop is left out of the next two.
+  const std::shared_ptr<ReadLog>& read_log() const { return read_log_; }
   // Reads what the pause would otherwise have to, at an ordinary priority, while the guest runs.
   Task<Pages> check_ahead();
-  size_t pages_read_ahead() const { return pages_read_ahead_; }  // by the last call of that
+  Task<Pages> check_chunks(std::vector<PageRange> chunks);  // a part of that
+  // How many pages with content check_ahead() would read, as far as is known yet.
+  size_t pages_to_read_ahead() const;
+  size_t pages_read_ahead() const { return pages_read_ahead_; }  // by its last call
   size_t pages_to_read_in_pause() const;
 
   // At a source, whose guest is paused: scans, calls `after_scan`, and reads what could have
@@ -45,7 +52,10 @@ class MemoryVerifier {
   // and stands for check_ahead(). The second runs while the final pages are still arriving.
   Task<> check_arrived_pages();
   Task<> check_before_loading();
-  Task<Pages> still_differing();  // of those that it found, once all pages have arrived
+  // Before those, and often: checks the chunks that `filled` chooses, and protects no others.
+  Task<> check_filled_chunks(FilledChunks& filled);
+  bool can_check_chunks() const { return !doubt_ && !guest_.memory().changes_accumulate(); }
+  Task<Pages> still_differing();  // of those that were found, once all pages have arrived
   Task<Pages> check_after_loading();
   // At a source, after the pause: reads all memory at an ordinary priority. It leaves out what the
   // hypervisor has written since it saved its devices, and returns nothing if it cannot tell.
@@ -57,9 +67,14 @@ class MemoryVerifier {
 
  private:
   Task<Pages> read_all(Priority priority);
+  Task<Pages> sweep(Part part, Priority priority);
+  Task<Pages> read_chunks(std::vector<PageRange> chunks);
   Task<Pages> read(const page::PageSet& pages, Priority priority);
   Task<Pages> read_unchecked_in_pause();
   Task<Pages> read_all_in_pause();
+  page::PageSet take_set_pages();
+  void note_differing(const Pages& pages);
+  void take_transfers_reads();
   Task<> clear_accumulated_changes(PageTracker::End end);
   Task<> renew_evidence(Priority priority);
   Task<bool> may_bypass_tracking();
@@ -70,6 +85,9 @@ class MemoryVerifier {
   bool has_quiesced_ = false;
   bool sees_loading_ = false;  // there is no evidence, but tracking will see what loading writes
   page::PageSet unchecked_;    // not read since the quiet stop, set again since, or found to differ
+  bool has_swept_ = false;
+  const std::shared_ptr<ReadLog> read_log_;
+  page::PageSet outdated_reads_;  // set again or found to differ, perhaps after the transfer's read
   std::atomic<bool> cancelled_ = false;
   size_t pages_read_ahead_ = 0;
   size_t pages_read_in_pause_ = 0;

@@ -7,8 +7,8 @@ namespace {
 
 using Pages = std::vector<PageNumber>;
 
-Task<Pages> in_chunks(size_t count, std::function<Pages(size_t, size_t)> check, Priority priority,
-                      Checkpoint checkpoint) {
+Task<Pages> in_slices(size_t count, size_t grain, std::function<Pages(size_t, size_t)> check,
+                      Priority priority, Checkpoint checkpoint) {
   std::mutex mutex;
   Pages differing;
   const auto check_one = [&](size_t begin, size_t end) {
@@ -17,7 +17,7 @@ Task<Pages> in_chunks(size_t count, std::function<Pages(size_t, size_t)> check, 
     const std::lock_guard lock(mutex);
     differing.insert(differing.end(), some.begin(), some.end());
   };
-  co_await sweeping().for_slices(count, page::DigestTable::kPagesInChunk, check_one, priority);
+  co_await sweeping().for_slices(count, grain, check_one, priority);
   std::ranges::sort(differing);
   co_return differing;
 }
@@ -70,12 +70,26 @@ Pages find_outdated(const Memory& memory, const page::DigestTable& table,
 
 Task<Pages> sweep(const Memory& memory, const page::DigestTable& table, Priority priority,
                   Checkpoint checkpoint) {
-  const auto check = [&memory, &table](PageNumber begin, PageNumber end) {
-    if (table.is_zero(begin, end) && memory.is_hole({begin, end})) return Pages();
-    return find_differing(memory, table, numbers_in({begin, end}));
+  return sweep(memory, table, {~page::PageSet(table.size())}, priority, std::move(checkpoint));
+}
+
+Task<Pages> sweep(const Memory& memory, const page::DigestTable& table, Part part,
+                  Priority priority, Checkpoint checkpoint) {
+  if (!part.chunks) {
+    co_await sweeping().run([&] { memory.look_at_mappings(); }, priority);
+    part.chunks = (co_await UsedMemory::find(memory, table, sweeping(), priority)).chunks();
+  }
+  const page::PageSet& among = part.among;
+  std::vector<PageRange>& chunks = *part.chunks;
+  std::erase_if(chunks, [&](PageRange chunk) {
+    return among.find_from(chunk.begin, chunk.end) == page::PageSet::npos;
+  });
+  const auto check = [&](size_t chunk, size_t) {
+    Pages pages = numbers_in(chunks[chunk]);
+    std::erase_if(pages, [&](PageNumber page) { return !among[page]; });
+    return find_differing(memory, table, pages);
   };
-  co_await sweeping().run([&] { memory.look_at_mappings(); }, priority);
-  co_return co_await in_chunks(table.size(), check, priority, std::move(checkpoint));
+  co_return co_await in_slices(chunks.size(), 1, check, priority, std::move(checkpoint));
 }
 
 Task<Pages> compare(const Memory& memory, const page::DigestTable& table, Pages pages,
@@ -83,7 +97,8 @@ Task<Pages> compare(const Memory& memory, const page::DigestTable& table, Pages 
   const auto check = [&](size_t begin, size_t end) {
     return find_differing(memory, table, std::span(pages).subspan(begin, end - begin));
   };
-  co_return co_await in_chunks(pages.size(), check, priority, std::move(checkpoint));
+  co_return co_await in_slices(pages.size(), page::DigestTable::kPagesInChunk, check, priority,
+                               std::move(checkpoint));
 }
 
 }  // namespace gangway::guest

@@ -2,8 +2,7 @@
 // do return the pages whose tags differ from the table's, in order. Loop only.
 #pragma once
 
-#include "guest/memory.h"
-#include "page/digest_table.h"
+#include "guest/tracking/used_memory.h"
 
 namespace gangway::guest {
 
@@ -15,6 +14,13 @@ using Checkpoint = std::function<void()>;  // called often, on any thread; it ma
 
 // Reads all memory, but for the holes that should be zero.
 Task<std::vector<PageNumber>> sweep(const Memory& memory, const page::DigestTable& table,
+                                    Priority priority, Checkpoint checkpoint = {});
+// The same, for those of its pages that are `among` these. With `chunks`, it reads only there.
+struct Part {
+  page::PageSet among;
+  std::optional<std::vector<PageRange>> chunks;
+};
+Task<std::vector<PageNumber>> sweep(const Memory& memory, const page::DigestTable& table, Part part,
                                     Priority priority, Checkpoint checkpoint = {});
 // Reads these pages.
 Task<std::vector<PageNumber>> compare(const Memory& memory, const page::DigestTable& table,

@@ -6,6 +6,7 @@
 #include "ledger/rules/reserve.h"
 #include "net/parse.h"
 #include "net/reply_digest.h"
+#include "proto/disks.pb.h"
 
 namespace gangway::ledger {
 namespace {
@@ -23,8 +24,8 @@ constexpr size_t kLeastPiece = 3 * kKiB;  // no reply is cut below this
 constexpr size_t kGrowthInHandover = kKiB;
 
 // A message's bytes with its envelope, its headers and the acknowledgements of the other side's.
-size_t on_the_wire(size_t bytes, size_t other_side) {
-  return bytes * 21 / 20 + other_side / 20 + 300;
+size_t on_the_wire(size_t bytes, size_t other_side, size_t packet_headers) {
+  return bytes + (bytes / 20 + other_side / 20 + 300) * packet_headers / net::kPacketHeaders;
 }
 
 // Replies of one kind grow slowly, or differ as much as two guests' records do.
@@ -55,6 +56,7 @@ Client::Client(net::Network& network, std::vector<std::string> control_addresses
 struct Client::Try {
   proto::CallTerms terms;
   size_t request_bytes = 0;
+  size_t packet_headers = 0;
   Urgent urgent = Urgent::kNo;
   // Taken in advance, so that the wait is not taken for slowness.
   std::optional<CallPacer::Grant> first_grant;
@@ -62,8 +64,8 @@ struct Client::Try {
   bool over = false;
 
   CallBytes cost(size_t handshake, size_t reply_bytes) const {
-    return {.out = handshake + on_the_wire(request_bytes, reply_bytes),
-            .in = handshake + on_the_wire(reply_bytes, request_bytes)};
+    return {.out = handshake + on_the_wire(request_bytes, reply_bytes, packet_headers),
+            .in = handshake + on_the_wire(reply_bytes, request_bytes, packet_headers)};
   }
 };
 
@@ -102,6 +104,8 @@ Task<net::ConnectionPtr> Client::shared_connection(size_t control_host) {
       co_await try_await(network_.shared("", addresses_[control_host]), connection);
   --dialling_[control_host];
   if (unreachable) throw Error(*unreachable);
+  if (connections_[control_host].lock() != connection && connection->is_open())
+    packet_headers_ = std::max(packet_headers_, connection->tcp_info().packet_headers);
   connections_[control_host] = connection;
   co_return connection;
 }
@@ -149,6 +153,7 @@ Task<std::pair<Reply, proto::StoreStamp>> Client::try_call(const Request& reques
   const auto attempt = std::make_shared<Try>();
   attempt->terms = std::move(terms);
   attempt->request_bytes = request.ByteSizeLong();
+  attempt->packet_headers = packet_headers_;
   attempt->urgent = urgent;
   attempt->first_grant = co_await await_grant(attempt, std::nullopt);
   const proto::StoreMark& mark = *attempt->terms.mutable_mark() = mark_.get();
@@ -320,10 +325,22 @@ Task<std::string> Client::locate_domain(uint64_t move) {
       .host();
 }
 
+Task<> Client::check_old_copy(std::string uuid, std::string new_host) {
+  constexpr Duration kTimeout = 15s;  // the coordinator asks several hosts
+  proto::CheckOldCopy request;
+  request.set_uuid(std::move(uuid));
+  request.set_new_host(std::move(new_host));
+  co_await call<proto::Done>(request, kCallTimeout, Urgent::kNo, kTimeout);
+}
+
 Task<proto::NovaKeeper> Client::nova_keeper(std::string uuid) {
   proto::AskNovaKeeper request;
   request.set_uuid(std::move(uuid));
   return call<proto::NovaKeeper>(std::move(request), kSlowOtherwise);
+}
+
+Task<proto::GoingDown> Client::going_down() {
+  return call<proto::GoingDown>(proto::AskGoingDown(), kSlowOtherwise);
 }
 
 Task<bool> Client::store_notices(proto::Notices notices) {

@@ -48,7 +48,9 @@ class Client {
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<std::string> locate_domain(uint64_t move);
+  Task<> check_old_copy(std::string uuid, std::string new_host);
   Task<proto::NovaKeeper> nova_keeper(std::string uuid);
+  Task<proto::GoingDown> going_down();
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 
@@ -97,6 +99,7 @@ class Client {
   std::vector<std::weak_ptr<net::Connection>> connections_;  // by control host
   std::map<std::string, size_t> last_reply_bytes_;           // by the request's type
   std::vector<int> dialling_;  // by control host: the calls that wait for its connection
+  size_t packet_headers_ = net::kPacketHeaders;  // the largest of any connection so far
   std::map<std::string, Known> kept_;
   MarkFile mark_;
   uint64_t store_ = 0;  // that answered last

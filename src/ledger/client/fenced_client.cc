@@ -34,6 +34,8 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGue
   // before this call began.
   const auto known = epochs_.find(change.guest());
   const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
+  if (change.has_hand_over())
+    change.mutable_hand_over()->set_group_mate(find_group_mate(MoveId{change.hand_over().id()}));
   auto record = co_await ledger_.change(change, kCallTimeout, urgent);
   if (const auto last = epochs_.find(change.guest());
       change.has_settled() && last != epochs_.end() &&

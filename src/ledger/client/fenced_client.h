@@ -34,6 +34,9 @@ class FencedLedgerClient {
   // Never kWait, and never throws: only the ledger's record ends a handover.
   Task<RunDecision> await_outcome(const Handover& handover, bool* has_record = nullptr);
 
+  // Gives HandOver.group_mate for a move to this host, each time that its handover is asked for.
+  std::function<std::string(MoveId)> find_group_mate = [](MoveId) { return ""; };
+
  private:
   void note_epoch(const proto::GuestRecord& record);
   Task<> save_epochs();

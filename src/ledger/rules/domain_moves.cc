@@ -30,6 +30,7 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
   record.set_decided_move(move.id());
   if (host != verdict.keeper()) {
     record.set_awaits_keeper(awaits_keeper(move));
+    record.set_is_awarded(verdict.has_award());
     return record;
   }
   *record.mutable_verdict() = verdict;
@@ -139,7 +140,8 @@ bool is_about_files(const std::string& need, const proto::LibvirtDomain& domain)
   const auto is_content = [](const std::string& each) {
     return each.starts_with("content ") || each.starts_with("optional ");
   };
-  if (is_content(need) || need.starts_with("copy ")) return true;
+  if (is_content(need) || need.starts_with("copy ") || need.starts_with("carried read "))
+    return true;
   // A host says nothing of the content of a file that it lets no domain read.
   const auto is_its_content = [&](const std::string& other) {
     return is_content(other) && other.ends_with(need.substr(need.find(' ')));
@@ -194,6 +196,10 @@ proto::GuestDefinition definition_for_verdict(const GuestRecord& guest) {
   *kept.mutable_written_disks() = whole.written_disks();
   kept.set_is_transient(whole.is_transient());
   kept.set_has_own_state(whole.has_own_state());
+  kept.set_has_local_disks(whole.has_local_disks());
+  for (const auto& file : whole.local_files()) {
+    if (file.is_written()) *kept.add_local_files() = file;
+  }
   return definition;
 }
 
@@ -211,6 +217,10 @@ Effect with_verdict(Effect effect) {
   }
   verdict.set_keeper(guest.owner());
   verdict.set_boot_id(guest.boot_id());
+  if (guest.definition().libvirt().has_local_disks()) {
+    const MoveRecord& move = *effect.move;
+    verdict.set_disks_host(move.handed_over_unix_ms() != 0 ? move.destination() : move.source());
+  }
   verdict.set_is_shut_off(guest.state() != GuestRecord::RUNNING);
   verdict.add_unsettled(effect.move->source());
   verdict.add_unsettled(effect.move->destination());
@@ -235,12 +245,16 @@ bool is_keeper_fenced(const proto::Verdict& verdict) {
 }
 
 bool awaits_keeper(const MoveRecord& move) {
-  return is_keeper_fenced(move.domain()) && (is_returned(move) || is_award_due(move.domain()));
+  const proto::Verdict& verdict = move.domain();
+  const bool may_have_lost_disks = verdict.source_is_fenced() && !verdict.disks_host().empty();
+  return is_keeper_fenced(verdict) &&
+         (is_returned(move) || is_award_due(verdict) || may_have_lost_disks);
 }
 
 MoveRecord awarded(MoveRecord move, const std::string& keeper, const proto::Verdict::Award& award) {
   proto::Verdict& verdict = *move.mutable_domain();
   verdict.set_keeper(keeper);
+  if (verdict.definition().libvirt().has_local_disks()) verdict.set_disks_host(keeper);
   verdict.set_is_shut_off(true);
   verdict.clear_source_is_fenced();
   verdict.clear_wait();

@@ -59,7 +59,7 @@ bool is_award_due(const proto::Verdict& verdict);
 // such a verdict may be changed.
 bool is_keeper_fenced(const proto::Verdict& verdict);
 // Whether the losers must keep what they have, since the keeper has no definition that it may
-// start.
+// start, or has the only other copy of local disks and has not been heard from.
 bool awaits_keeper(const proto::MoveRecord& move);
 
 // An administrator's word that this host keeps the domain. No instance of the move is resumed. Each

@@ -42,6 +42,9 @@ inline bool is_trial(const proto::GuestDefinition& guest) {
          guest.tenant() == guest.name();
 }
 
+// What its local files take on its host. A destination may have some of them already.
+uint64_t local_bytes_of(const proto::GuestDefinition& guest);
+
 // Whether a need is for a CPU. Those are costly to answer, so a domain may have only one.
 bool is_cpu(const std::string& need);
 

@@ -43,9 +43,10 @@ struct RequestContext {
   std::string cordoned;        // a place that a HandOver would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
-  std::string rack_key;    // of the caller's rack, in the drain of the image that it commits
-  bool is_ordered = true;  // an OpenMove has the coordinator's signature
-  int64_t clock_ms = 0;    // by the proto::SteadyClock
+  std::string rack_key;         // of the caller's rack, in the drain of the image that it commits
+  bool is_ordered = true;       // an OpenMove has the coordinator's signature
+  int64_t clock_ms = 0;         // by the proto::SteadyClock
+  bool needs_own_host = false;  // by its group's rule; read only for a HandOver with a group_mate
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and

@@ -52,6 +52,7 @@ proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instan
   open.set_destination(order.destination());
   open.set_term(order.term());
   open.set_max_pause_us(order.max_pause_us());
+  if (order.has_max_slowdown()) open.set_max_slowdown(order.max_slowdown());
   open.set_replaces(order.replaces());
   open.set_signature(order.signature());
   return change;
@@ -117,9 +118,10 @@ bool Handover::mark_root_sent() {
   return root_sent_;
 }
 
-bool Handover::verified(proto::Image image) {
+bool Handover::verified(proto::Image image, proto::PageCounts received) {
   if (!mark_root_sent()) return false;
   image_ = std::move(image);
+  received_ = std::move(received);
   return true;
 }
 
@@ -142,6 +144,7 @@ proto::ChangeGuest Handover::request() const {
     change.mutable_hand_over()->set_id(move_);
     change.mutable_hand_over()->set_boot_id(self_.boot_id);
     *change.mutable_hand_over()->mutable_image() = *image_;
+    *change.mutable_hand_over()->mutable_received() = received_;
   } else {
     // This is also how a source learns of the handover: the abort then has no effect.
     if (abort_) *change.mutable_abort() = *abort_;

@@ -68,7 +68,7 @@ class Handover {
   // Source: just before the root is sent. Returns false if it must not be.
   [[nodiscard]] bool mark_root_sent();
   // Destination: the roots are equal and the image is finished. Returns false if it is too late.
-  [[nodiscard]] bool verified(proto::Image image);
+  [[nodiscard]] bool verified(proto::Image image, proto::PageCounts received = {});
   // Either end. The first reason stands. A destination that has verified goes on asking for the
   // guest.
   void give_up(proto::MoveRecord::AbortCause abort_cause, std::string reason);
@@ -94,6 +94,7 @@ class Handover {
   bool has_move_file_ = false;
   bool root_sent_ = false;
   std::optional<proto::Image> image_;
+  proto::PageCounts received_;
   std::optional<proto::ChangeGuest::AbortMove> abort_;
 };
 

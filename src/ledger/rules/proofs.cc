@@ -22,8 +22,9 @@ uint32_t writer_mark(std::string_view gang, std::string_view writer) {
 std::string signature_of(const proto::DrainRecord& drain, const proto::MoveOrder& order) {
   // No name that the coordinator signs has a space in it.
   const std::string text = fmt::format(
-      "{} {} {} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
-      order.source(), order.destination(), order.max_pause_us(), order.replaces(), order.uuid());
+      "{} {} {} {} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
+      order.source(), order.destination(), order.max_pause_us(), order.replaces(),
+      order.has_max_slowdown() ? order.max_slowdown() : 1, order.uuid());
   return hmac(drain.order_key(), text).substr(0, kSignatureBytes);
 }
 
@@ -53,6 +54,7 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
   order.set_source(source);
   order.set_destination(move.destination());
   order.set_max_pause_us(move.max_pause_us());
+  if (move.has_max_slowdown()) order.set_max_slowdown(move.max_slowdown());
   order.set_replaces(move.replaces());
   order.set_uuid(move.definition().libvirt().uuid());
   return equal_in_constant_time(move.signature(), signature_of(drain, order));
@@ -62,6 +64,13 @@ std::string derive_ticket_key(const proto::DrainRecord& drain, std::string_view 
   // The text of an order begins with a digit, so no signature reveals such a key.
   return hmac(drain.order_key(), fmt::format("tickets of {}", destination))
       .substr(0, kSignatureBytes);
+}
+
+void tell_tenant_secret(const proto::DrainRecord& drain, const std::string& dedup_domain,
+                        proto::Gang& terms) {
+  if (dedup_domain.empty() || terms.tenant_secrets().contains(dedup_domain)) return;
+  const std::string secret = hmac(drain.order_key(), "fingerprints of " + dedup_domain);
+  (*terms.mutable_tenant_secrets())[dedup_domain] = load<uint64_t>(as_bytes(secret).data());
 }
 
 std::string make_ticket(std::string_view key, uint64_t seed, std::span<const uint64_t> named) {

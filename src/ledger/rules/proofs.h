@@ -30,6 +30,9 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
 // destination itself never is. The key is of no use to the others, since only the destination's
 // certificate can present its tickets.
 std::string derive_ticket_key(const proto::DrainRecord& drain, std::string_view destination);
+// Adds an isolated tenant's secret to the terms that a host is told: see dedup/tenant_secrets.h.
+void tell_tenant_secret(const proto::DrainRecord& drain, const std::string& dedup_domain,
+                        proto::Gang& terms);
 std::string make_ticket(std::string_view key, uint64_t seed, std::span<const uint64_t> named);
 // Whether the ticket is for that seed and that list. False if the key is empty.
 bool is_ticket_for(std::string_view ticket, std::string_view key, uint64_t seed,

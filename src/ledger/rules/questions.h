@@ -14,6 +14,9 @@
 
 namespace gangway::ledger {
 
+// As a Survey's `one_in`, it asks for no samples, but for the guests' pauses and present writes.
+constexpr uint32_t kSecondLook = 1U << 31;
+
 proto::Signatures sign_text(const std::string& text, const std::vector<std::string>& keys);
 
 template <typename Question>

@@ -1,4 +1,5 @@
-// How the hosts and the coordinator name the verdicts of the upgrade: see control/old_domains.h.
+// How the hosts and the coordinator name the verdicts of the upgrade: see
+// control/recover/old_domains.h.
 #pragma once
 
 #include "proto/ledger.pb.h"

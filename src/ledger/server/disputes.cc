@@ -89,7 +89,8 @@ bool is_disputed(const Ledger& ledger) {
   const auto is_standing = [](const auto& entry) { return stands(entry.second.record); };
   const auto unreadable = std::ssize(ledger.disputes.unreadable());  // these may stand too
   return is_restored(ledger) ||
-         std::ranges::count_if(ledger.disputes.all(), is_standing) + unreadable >= kMinDisputes;
+         std::ranges::count_if(ledger.disputes.readable(), is_standing) + unreadable >=
+             kMinDisputes;
 }
 
 bool is_of_new_loss(const Ledger& ledger, const proto::StoreMark& mark) {
@@ -100,7 +101,7 @@ bool is_of_new_loss(const Ledger& ledger, const proto::StoreMark& mark) {
 
 std::set<std::string> witnesses_of_loss(const Ledger& ledger) {
   std::set<std::string> hosts;
-  for (const auto& [host, dispute] : ledger.disputes.all()) {
+  for (const auto& [host, dispute] : ledger.disputes.readable()) {
     const proto::StoreMark& mark = dispute.record.mark();
     const bool is_ours =
         ledger.hosts.find(host) != nullptr || mark.store() == ledger.lineage.latest().store();

@@ -4,6 +4,7 @@
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/fetches.h"
+#include "ledger/rules/rack_identity.h"
 
 namespace gangway::ledger {
 namespace {
@@ -32,6 +33,11 @@ const std::set<std::string>& names_of(const NamesByHost& index, std::string_view
   static const std::set<std::string> kNone;
   const auto found = index.find(absl::string_view(host.data(), host.size()));
   return found == index.end() ? kNone : found->second;
+}
+
+void index_spelling(NamesByHost& index, const std::string& name, bool is_in_use) {
+  const std::vector<std::string> identity{rack_identity(name)}, none;
+  reindex(index, name, identity, is_in_use ? identity : none);
 }
 
 const auto& unsettled_ends(const proto::MoveRecord* move) {
@@ -66,6 +72,13 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
       return host != nullptr ? std::vector{host->rack()} : std::vector<std::string>();
     };
     reindex(hosts_by_rack_, name, rack_of(before), rack_of(after));
+    for (const proto::HostRecord* host : {before, after}) {
+      if (host != nullptr)
+        index_spelling(racks_by_identity_, host->rack(), !hosts_in(host->rack()).empty());
+    }
+  });
+  places.observe([this](const std::string& name, const auto*, const proto::PlaceRecord* after) {
+    index_spelling(places_by_identity_, name, after != nullptr);
   });
   moves.observe([this](const std::string& name, const auto* before, const auto* after) {
     if (after != nullptr) ++destinations_[{after->gang(), after->destination()}];
@@ -97,6 +110,19 @@ int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }
 
 const std::set<std::string>& Ledger::hosts_in(std::string_view rack) const {
   return names_of(hosts_by_rack_, rack);
+}
+
+std::set<std::string> Ledger::spellings_of(const std::string& rack) const {
+  const std::string identity = rack_identity(rack);
+  std::set<std::string> names = names_of(places_by_identity_, identity);
+  for (const auto& [name, entry] : places.unreadable()) {
+    if (rack_identity(name) == identity) names.insert(name);
+  }
+  std::erase_if(names, [&](const std::string& name) { return hosts.find(name) != nullptr; });
+  const std::set<std::string>& with_hosts = names_of(racks_by_identity_, identity);
+  names.insert(with_hosts.begin(), with_hosts.end());
+  names.insert(rack);
+  return names;
 }
 
 const std::set<std::string>& Ledger::guests_of(std::string_view host) const {

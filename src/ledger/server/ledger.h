@@ -11,6 +11,8 @@
 #include "proto/domains.pb.h"
 #include "proto/leaders.pb.h"
 #include "proto/nova.pb.h"
+#include "proto/places.pb.h"
+#include "proto/roll.pb.h"
 
 namespace gangway::ledger {
 
@@ -60,11 +62,15 @@ class Ledger {
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::GroupRecord> groups{cache, "groups"};
+  Table<api::Roll> rolls{cache, "rolls"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
-  // Only kFormerStore and the four keys after it: see control/requests/accepted_store.h.
+  // Only kFormerStore and the four keys after it: see control/fleet/accepted_store.h.
   Table<proto::StoreMark> former{cache, "former"};
 
-  const std::set<std::string>& hosts_in(std::string_view rack) const;
+  const std::set<std::string>& hosts_in(std::string_view rack) const;  // in just that spelling
+  // The names of one rack (see rack_identity()): this one, and those under which it has a host or a
+  // record in `places`. A cordon or a cap of any of them holds for all.
+  std::set<std::string> spellings_of(const std::string& rack) const;
 
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
@@ -119,7 +125,9 @@ class Ledger {
   static constexpr Duration kClockInterval = 30s;  // at which the coordinator stores it
 
   // Domains have no records, so a host with libvirt stands for them.
-  bool has_guests() const { return !guests.all().empty() || libvirt_hosts_ > 0; }
+  bool has_guests() const {
+    return !guests.readable().empty() || !guests.unreadable().empty() || libvirt_hosts_ > 0;
+  }
   // Whether the present store had guests when this control host loaded it, whatever became of them.
   bool was_found_with_guests() const { return found_guests_at_ == lineage.opened_revision(); }
 
@@ -129,6 +137,9 @@ class Ledger {
   absl::node_hash_map<std::string, std::set<std::string>> unsettled_by_host_;
   absl::node_hash_map<std::string, std::set<std::string>> moves_by_domain_;
   absl::node_hash_map<std::string, std::set<std::string>> hosts_by_rack_;
+  // The names in hosts_by_rack_ and in `places`, by rack_identity().
+  absl::node_hash_map<std::string, std::set<std::string>> racks_by_identity_;
+  absl::node_hash_map<std::string, std::set<std::string>> places_by_identity_;
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;

@@ -25,7 +25,10 @@ struct WatchCache::Barrier {
 };
 
 WatchCache::WatchCache(etcd::Client& etcd, Lineage& lineage) : etcd_(etcd), lineage_(lineage) {
-  lineage.on_replaced = [this] { keep_only({}, 0); };
+  lineage.on_replaced = [this] {
+    old_checksums_.forget();
+    keep_only({}, 0);
+  };
 }
 
 void WatchCache::start() {
@@ -89,6 +92,7 @@ Task<> WatchCache::load() {
 
 void WatchCache::apply(const etcd::Client::Change& change, bool is_next) {
   lineage_.observe(change.entry);
+  old_checksums_.note(change);
   const std::string& key = change.entry.key;
   const size_t length = key.find('/', kRoot.size()) + 1;
   const auto key_prefix = prefixes_.find(std::string_view(key).substr(0, length));

@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "ledger/server/lineage.h"
+#include "ledger/server/old_checksums.h"
 
 namespace gangway::ledger {
 
@@ -68,6 +68,7 @@ class WatchCache {
 
   etcd::Client& etcd_;
   Lineage& lineage_;
+  OldChecksums old_checksums_{lineage_};
   std::map<std::string, KeyPrefix*, std::less<>> prefixes_;  // by prefix
   bool started_ = false;
   Revision revision_ = 0;
@@ -85,14 +86,26 @@ struct Stored {
 // One kind of record in a WatchCache, by name. It must live as long as the cache. Pointers and
 // iterators into it last only until the next co_await.
 //
-// A record that cannot be parsed is listed only by unreadable(), and no transaction can depend on
-// it. So whoever acts on a record's absence without a transaction must look there too.
+// A record that cannot be parsed must never count as absent. So all(), at() and transactions throw
+// Error::kCorrupt if they meet one. readable(), find() and revision() leave it out: they are for
+// lists, for work on each record by itself, and for callers that look at unreadable() too.
 template <typename Record>
 class Table : public KeyPrefix {
  public:
   using KeyPrefix::KeyPrefix;
 
-  const std::map<std::string, Stored<Record>, std::less<>>& all() const { return records_; }
+  using ByName = std::map<std::string, Stored<Record>, std::less<>>;
+  const ByName& all() const {
+    if (!unreadable_.empty()) require_readable(unreadable_.begin()->first);
+    return records_;
+  }
+  const Stored<Record>& at(std::string_view name) const {  // empty if absent
+    static const Stored<Record> kAbsent;
+    require_readable(name);
+    const auto found = records_.find(name);
+    return found == records_.end() ? kAbsent : found->second;
+  }
+  const ByName& readable() const { return records_; }
   const Record* find(std::string_view name) const {
     check_on_loop();
     const auto found = records_.find(name);
@@ -113,6 +126,14 @@ class Table : public KeyPrefix {
     if (!unreadable_.contains(name)) return;
     throw Error(Error::kCorrupt, "the store's record {} is unreadable; see docs/store.md",
                 key(name));
+  }
+
+  // Throws if an unreadable record may be one of those that `is_meant` accepts. It is judged by its
+  // last readable version. If this cache never saw that, it may be any.
+  void require_readable_if(const std::predicate<const Record&> auto& is_meant) const {
+    for (const auto& [name, entry] : unreadable_) {
+      if (!entry.replaced || is_meant(*entry.replaced)) require_readable(name);
+    }
   }
 
   // Called at each change, the first load included; null means absent. Other keys of the same
@@ -192,7 +213,7 @@ class Table : public KeyPrefix {
     return names;
   }
 
-  std::map<std::string, Stored<Record>, std::less<>> records_;
+  ByName records_;
   std::map<std::string, Unreadable, std::less<>> unreadable_;
   std::vector<Observer> observers_;
 };

@@ -18,6 +18,7 @@
 namespace gangway::libvirt {
 
 constexpr char kOnlyToRead[] = "read ";  // before an entry's path: see prepared.h
+constexpr char kBrought[] = "brought ";  // likewise, for a disk of which the move has made a copy
 
 // guests.allow: paths, and elements.
 struct Allowed : std::vector<std::string> {

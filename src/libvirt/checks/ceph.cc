@@ -10,6 +10,7 @@
 
 #include "base/command.h"
 #include "base/json.h"
+#include "libvirt/connection/lookup.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -17,9 +18,7 @@ namespace {
 constexpr Duration kPatience = 4s;  // the coordinator waits 15 s for all of a host's answers
 
 std::optional<std::string> key_in(virConnectPtr connection, const std::string& name) {
-  auto secret = own(virSecretLookupByUUIDString(connection, name.c_str()), virSecretFree);
-  if (!secret)
-    secret.reset(virSecretLookupByUsage(connection, VIR_SECRET_USAGE_TYPE_CEPH, name.c_str()));
+  const auto secret = look_up_secret(connection, name, {VIR_SECRET_USAGE_TYPE_CEPH});
   size_t size = 0;
   const auto key = own(secret ? virSecretGetValue(secret.get(), &size, 0) : nullptr, free);
   return key ? std::optional(std::string(as_text({key.get(), size}))) : std::nullopt;

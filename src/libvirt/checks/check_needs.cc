@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "libvirt/checks/local_files.h"
 #include "libvirt/checks/needs.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/mounts.h"
@@ -19,10 +20,18 @@ std::string storage_of(const Path& place, const Mounts& mounts) {
 
 // Any host can have these needs asked. So the answer about a path that no domain could use must not
 // depend on what is there.
-std::string why_unmet(Needs& host, const std::string& need, const Allowed& allowed) {
+std::string why_unmet(virConnectPtr connection, Needs& host, const std::string& need,
+                      const Allowed& allowed, const disks::Directories& directories) try {
   std::istringstream words(need);
   std::string kind, first, path;
   words >> kind;
+  if (kind == "carried") return why_not_carried(connection, need, directories, allowed);
+  if (kind == "optional" || kind == "duplicate" || kind == "whole") {
+    // A move allows a true copy in those directories, so it must be compared.
+    Allowed wider = allowed;
+    for (const Path& each : directories.paths()) wider.push_back(kOnlyToRead + each.string());
+    return Needs(connection, wider).why_unmet(need);
+  }
   if (kind == "copy" || kind == "storage") {
     words >> first;
   } else if (kind != "file") {
@@ -33,14 +42,20 @@ std::string why_unmet(Needs& host, const std::string& need, const Allowed& allow
   if (kind != "storage") return why_forbidden("read " + path, allowed);
   if (storage_identity(path) == first) return "";  // no stranger can guess that of a local disk
   return is_local_storage(first)
-             ? fmt::format("cannot reach its disk: it has no {0}, or {0} is not shared", path)
+             ? fmt::format("cannot reach its disk: it has no {0}, or {0} is not shared{1}", path,
+                           kWhichDisksMove)
              : fmt::format("has no {} on the storage where its disk is", path);
+} catch (const Error& error) {
+  // One daemon that is down must not keep out the domains that do not need it.
+  if (error.kind() != Error::kUnknown) throw;
+  return fmt::format("cannot tell whether it has what the domain needs: {}", error.what());
 }
 
 }  // namespace
 
 std::vector<std::string> check_needs(Connection& connection, const std::vector<std::string>& needs,
-                                     const Allowed& allowed) {
+                                     const Allowed& allowed,
+                                     const disks::Directories& directories) {
   const Mounts mounts;
   std::map<std::string, std::map<size_t, std::string>> by_storage{
       {"", {}}};  // libvirtd comes first
@@ -49,10 +64,10 @@ std::vector<std::string> check_needs(Connection& connection, const std::vector<s
   }
   std::vector<std::string> unmet(needs.size());
   for (const auto& [storage, some] : by_storage) {
-    const auto check_some = [answers = some, allowed](virConnectPtr to) {
+    const auto check_some = [answers = some, allowed, directories](virConnectPtr to) {
       Needs host(to, allowed);
       auto found = answers;
-      for (auto& [index, text] : found) text = why_unmet(host, text, allowed);
+      for (auto& [index, text] : found) text = why_unmet(to, host, text, allowed, directories);
       if (virConnectIsAlive(to) != 1) throw last_error();
       return found;
     };

@@ -24,8 +24,40 @@ constexpr size_t kBytesBesideNeed = 4;
 constexpr uint64_t kStartBytes = 4 * kMiB;  // of a sample
 constexpr char kDevice[] = "device";  // for the sample of a block device, which shows no change
 
+std::string size_in(const std::string& sample) { return sample.substr(0, sample.find('-')); }
+
+// The files that this host's domains have named in a need. Its own guests.allow may lack them.
+class Originals {
+ public:
+  static Originals& all() {
+    static auto* originals = new Originals;
+    return *originals;
+  }
+  void add(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    if (paths_.size() < kMaxPaths) paths_.insert(path);
+  }
+  bool has(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    return paths_.contains(path);
+  }
+
+ private:
+  static constexpr size_t kMaxPaths = 65536;
+  std::mutex mutex_;
+  std::set<Path> paths_;
+};
+
+std::string tell_digest(const Path& path) {
+  const std::optional<std::string> digest = poll_digest(path);
+  if (!digest) return fmt::format("?{}", percent_read(path));
+  return digest->empty() ? "!" : "=" + absl::BytesToHexString(*digest);
+}
+
+}  // namespace
+
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its
-// file systems' ids and times. Empty if the file cannot be read.
+// file systems' ids and times.
 std::string sample_of(const Path& path) {
   constexpr uint64_t kBlockBytes = 16 * kKiB, kBlocks = 64;
   constexpr size_t kMaxKept = 4096;
@@ -58,38 +90,6 @@ std::string sample_of(const Path& path) {
   if (known.size() >= kMaxKept) known.clear();
   return known[version] = digest;
 }
-
-std::string size_in(const std::string& sample) { return sample.substr(0, sample.find('-')); }
-
-// The files that this host's domains have named in a need. Its own guests.allow may lack them.
-class Originals {
- public:
-  static Originals& all() {
-    static auto* originals = new Originals;
-    return *originals;
-  }
-  void add(const Path& path) {
-    const std::lock_guard lock(mutex_);
-    if (paths_.size() < kMaxPaths) paths_.insert(path);
-  }
-  bool has(const Path& path) {
-    const std::lock_guard lock(mutex_);
-    return paths_.contains(path);
-  }
-
- private:
-  static constexpr size_t kMaxPaths = 65536;
-  std::mutex mutex_;
-  std::set<Path> paths_;
-};
-
-std::string tell_digest(const Path& path) {
-  const std::optional<std::string> digest = poll_digest(path);
-  if (!digest) return fmt::format("?{}", percent_read(path));
-  return digest->empty() ? "!" : "=" + absl::BytesToHexString(*digest);
-}
-
-}  // namespace
 
 void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node offered,
                    pugi::xml_node definition, const std::set<Path>& copies,

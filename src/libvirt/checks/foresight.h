@@ -8,7 +8,7 @@
 //   optional SAMPLE PATH likewise, if the host has such a file. A block device has no sample
 //   welcome MARK         its QEMU has not just refused the domain (refusals.h)
 //
-// A drain also has all of such a file read (control/drain/copy_comparison.h). It asks with the
+// A drain also has all of such a file read (control/plan/copy_comparison.h). It asks with the
 // words of the need `content`, and the answer is "=DIGEST", "?PERCENT" while it is being read, or
 // "!" if it cannot be read:
 //
@@ -24,6 +24,8 @@
 #include "proto/ledger.pb.h"
 
 namespace gangway::libvirt {
+
+std::string sample_of(const Path& path);  // empty if the file cannot be read
 
 // Adds them for the XML that a move would offer, and for the definition that would follow it. It
 // leaves out those that the domain's record has no room for. `copies` are NextBoot's.

@@ -129,9 +129,11 @@ bool is_known(pugi::xml_attribute attribute) {
 }
 
 void add_elements(pugi::xml_node domain, std::set<std::string>& accesses) {
+  using Queries = std::vector<std::pair<pugi::xpath_query, pugi::xpath_query>>;
+  // To compile them takes longer than to apply them. Threads may outlive the statics.
+  static const Queries& queries = *new Queries(std::begin(kHarmless), std::end(kHarmless));
   std::set<pugi::xml_node> harmless;
-  for (const auto& [parents, children] : kHarmless) {
-    const pugi::xpath_query query(children);
+  for (const auto& [parents, query] : queries) {
     for (const pugi::xpath_node& parent : domain.select_nodes(parents)) {
       for (const auto& child : query.evaluate_node_set(parent)) harmless.insert(child.node());
     }

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "libvirt/checks/unplugged.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -62,7 +63,7 @@ PagePools huge_pages_of(pugi::xml_node domain) {
     add_to_cell(cell.node().attribute("id").as_uint(), cell.node().attribute("memory").as_llong());
   for (const pugi::xml_node device : domain.child("devices").children("memory")) {
     const pugi::xml_node target = device.child("target");
-    const int64_t kib = target.child("size").text().as_llong();
+    const int64_t kib = target.child("size").text().as_llong() - unplugged_kib_of(device);
     if (const pugi::xml_node own = device.child("source").child("pagesize")) {
       add(own.text().as_ullong(), kib);
     } else if (!cells.empty()) {
@@ -72,14 +73,19 @@ PagePools huge_pages_of(pugi::xml_node domain) {
   return pools;
 }
 
+// A mapping without a reservation ("nr"), as virtio-mem's, takes only the pages that it uses.
 PagePools huge_pages_of(const guest::Process& qemu) {
   PagePools used;
   std::ifstream words(fmt::format("/proc/{}/smaps", qemu.pid()));
-  uint64_t kib = 0, page_kib = 0;
+  int64_t kib = 0, page_kib = 0, mapped_kib = 0;
   for (std::string word; words >> word;) {
-    if (word == "Size:") words >> kib;
-    if (word == "KernelPageSize:" && words >> page_kib && page_kib * kKiB > kPageSize)
-      used.bytes[page_kib * kKiB] += static_cast<int64_t>(kib * kKiB);
+    if (word == "Size:" && words >> kib) mapped_kib = 0;
+    if (word == "KernelPageSize:") words >> page_kib;
+    if (int64_t some = 0; word.ends_with("_Hugetlb:") && words >> some) mapped_kib += some;
+    if (word == "VmFlags:" && std::getline(words, word) && page_kib * kKiB > kPageSize) {
+      const bool is_reserved = word.find(" nr") == std::string::npos;
+      used.bytes[page_kib * kKiB] += (is_reserved ? kib : mapped_kib) * int64_t{kKiB};
+    }
   }
   return used;
 }

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/file.h"
+#include "libvirt/connection/lookup.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -26,14 +27,11 @@ std::set<std::string> keys_of(pugi::xml_node domain) {
 
 // Empty if there is none. libvirt gives no client a private secret, but keeps it in a file.
 std::string value_of(virConnectPtr connection, const std::string& name) {
-  virSecretPtr found = virSecretLookupByUUIDString(connection, name.c_str());
-  if (found == nullptr)
-    found = virSecretLookupByUsage(connection, VIR_SECRET_USAGE_TYPE_VOLUME, name.c_str());
-  const auto secret = own(found, virSecretFree);
+  const auto secret = look_up_secret(connection, name, {VIR_SECRET_USAGE_TYPE_VOLUME});
   char uuid[VIR_UUID_STRING_BUFLEN];
-  if (!secret || virSecretGetUUIDString(found, uuid) != 0) return "";
+  if (!secret || virSecretGetUUIDString(secret.get(), uuid) != 0) return "";
   size_t size = 0;
-  if (const auto bytes = own(virSecretGetValue(found, &size, 0), free))
+  if (const auto bytes = own(virSecretGetValue(secret.get(), &size, 0), free))
     return {reinterpret_cast<const char*>(bytes.get()), size};
   const Path file = fmt::format("{}/{}.base64", kSecrets, uuid);
   std::string value;

@@ -10,9 +10,13 @@
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/keys.h"
 #include "libvirt/checks/labelled_files.h"
+#include "libvirt/checks/local_files.h"
 #include "libvirt/checks/next_boot.h"
+#include "libvirt/checks/pins.h"
+#include "libvirt/checks/qemu_devices.h"
 #include "libvirt/checks/same_servers.h"
 #include "libvirt/checks/variables_links.h"
+#include "libvirt/connection/lookup.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -86,7 +90,8 @@ std::string why_no_storage(const std::string& identity, const Path& path) {
                        is_local_storage(identity) ? ", and that is not shared" : "");
   }
   if (is_local_storage(identity))
-    return fmt::format("cannot reach its disk, since {} is not shared", path.string());
+    return fmt::format("cannot reach its disk, since {} is not shared{}", path.string(),
+                       kWhichDisksMove);
   return fmt::format("has other storage than its disk's at {}", path.string());
 }
 
@@ -124,6 +129,7 @@ Set Needs::of(pugi::xml_node domain) {
     add_disk(path, written, needs);
     needs.insert((written ? "write " : "read ") + path.string());
   }
+  needs.merge(pin_needs_of(domain));
   needs.merge(ceph_needs_of(domain));
   needs.merge(server_needs_of(domain));
   if (const std::string user = user_of_files(connection_, domain, domain); !user.empty())
@@ -163,6 +169,8 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "ceph") return "Ceph";
   if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
+  if (std::string use, bytes, version; kind == "carried" && words >> use >> bytes >> version)
+    return Path(rest(words)).parent_path();
   const bool is_of_content =
       Set{"content", "optional", "original", "duplicate", "whole"}.contains(kind);
   if (is_of_content || Set{"storage", "copy", "volume", "alone", "label"}.contains(kind)) {
@@ -211,6 +219,10 @@ std::string Needs::why_unmet(const std::string& need) {
   if (uint64_t page = 0, bytes = 0; (kind == "huge" || kind == "pool") && words >> page >> bytes)
     return why_no_huge_pages(page, bytes);
   if (kind == "user") return why_user_differs(connection_, word(words));
+  if (kind == "cores") return why_no_cores(word(words));
+  if (kind == "nodes") return why_no_nodes(word(words));
+  if (std::string names; kind == "devices" && words >> names)
+    return why_no_devices(connection_, names, rest(words), allowed_);
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "ceph") return ceph_.why_unmet(connection_, words, allowed_);
   if (kind == "server" || kind == "cluster") return why_server_differs(need, allowed_);
@@ -240,19 +252,17 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
   if (unsigned long version = 0; kind == "autostart")  // NOLINT(google-runtime-int)
     return virConnectGetLibVersion(connection_, &version) == 0 && version >= 11'002'000;
   if (kind == "network") {
-    const auto network = own(virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
-    return network && virNetworkIsActive(network.get()) == 1;
+    const auto network =
+        look_up(connection_, "network", name, virNetworkLookupByName, virNetworkFree);
+    return network && check(virNetworkIsActive(network.get())) == 1;
   }
   if (kind == "secret") {
-    const auto has_for = [&](int usage) {
-      return !!own(virSecretLookupByUsage(connection_, usage, name.c_str()), virSecretFree);
-    };
-    return own(virSecretLookupByUUIDString(connection_, name.c_str()), virSecretFree) ||
-           has_for(VIR_SECRET_USAGE_TYPE_CEPH) || has_for(VIR_SECRET_USAGE_TYPE_ISCSI) ||
-           has_for(VIR_SECRET_USAGE_TYPE_VOLUME);
+    return !!look_up_secret(
+        connection_, name,
+        {VIR_SECRET_USAGE_TYPE_CEPH, VIR_SECRET_USAGE_TYPE_ISCSI, VIR_SECRET_USAGE_TYPE_VOLUME});
   }
   return kind == "filter" &&
-         own(virNWFilterLookupByName(connection_, name.c_str()), virNWFilterFree);
+         look_up(connection_, "filter", name, virNWFilterLookupByName, virNWFilterFree);
 }
 
 std::string Needs::why_no_volume(const std::string& identity, const std::string& name) {
@@ -262,7 +272,8 @@ std::string Needs::why_no_volume(const std::string& identity, const std::string&
     if (volume_identity(connection_, source) == identity || identity == "any") return "";
     source.append_attribute("mode") = "direct";
     if (volume_identity(connection_, source) == identity) return "";
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.kind() == Error::kUnknown) throw;
     return fmt::format("has no volume {}", name);
   }
   return fmt::format("has other storage than its disk's as the volume {}", name);

@@ -18,7 +18,7 @@
 //   active UUID        that domain has a QEMU there
 //
 // So is each access of access.h, and each need of foresight.h, next_boot.h, keys.h, ceph.h,
-// same_servers.h, labelled_files.h and variables_links.h.
+// pins.h, qemu_devices.h, same_servers.h, labelled_files.h, variables_links.h and local_files.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once
@@ -42,7 +42,8 @@ class Needs {
   std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
   // Adds what its persistent definition needs, as far as this host has that itself.
   void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);
-  // Completes "the host ...", or is empty if it meets the need.
+  // Completes "the host ...", or is empty if it meets the need. Throws Error::kUnknown if libvirt
+  // cannot tell.
   std::string why_unmet(const std::string& need);
   // The directory or the pool that why_unmet() would look into, if any. It does not block.
   static std::string place_of(const std::string& need);

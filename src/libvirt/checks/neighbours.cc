@@ -20,7 +20,8 @@ Path path_of_disk(virConnectPtr connection, pugi::xml_node source) {
         source.attribute("dev").as_string(source.child_value()));
   try {
     return path_of_volume(connection, source);
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.kind() == Error::kUnknown) throw;
     return {};  // a stopped domain may name a volume that is gone
   }
 }

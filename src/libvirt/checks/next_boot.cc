@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "base/still_reading.h"
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/state_files.h"
@@ -22,9 +23,8 @@ std::optional<std::string> digest_by(Time deadline, const Path& path) {
 }
 
 Error still_reading(const Path& path) {
-  return {Error::kUnknown,
-          "{:.200} is still being read, to compare it with the other host's ({}%); try again",
-          path.string(), percent_read(path)};
+  return {Error::kUnknown, "{:.200}{} ({}%); try again", path.string(), kStillBeingRead,
+          percent_read(path)};
 }
 
 // Another need tells of a file that is missing. Any host can ask, so a forbidden file is not read.

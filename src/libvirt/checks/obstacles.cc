@@ -16,13 +16,14 @@
 namespace gangway::libvirt {
 namespace {
 
-// A QEMU that has received a paused domain leaves its disks inactive until the domain runs.
-bool would_crash_if_saved(Connection& connection, const std::string& uuid,
-                          const guest::Process& qemu) {
-  return absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", qemu.pid())), "-incoming") &&
-         connection.call("asking whether its disks are active", uuid, [uuid](virConnectPtr to) {
-           return has_inactive_disks(get_domain(to, uuid));
-         });
+// Its guest may be running at a migration's destination, or may have been kept from another's
+// image. A QEMU in a job may not answer.
+bool has_given_up_its_disks(Connection& connection, const std::string& uuid) {
+  return connection.call("asking whether its disks are active", uuid, [uuid](virConnectPtr to) {
+    const DomainHandle domain = get_domain(to, uuid);
+    return !has_lasting_job(virDomainGetName(domain.get())) &&
+           (is_left_by_migration(domain.get()) || has_inactive_disks(domain));
+  });
 }
 
 // QEMU's end of the terminal at that path. QEMU drops what it gets for one that nobody has open.
@@ -46,14 +47,14 @@ bool is_full(const Path& terminal, const guest::Process& qemu) {
 }  // namespace
 
 // The destination could only run it or leave it paused.
-std::string why_state_is_unmovable(int state, Connection& connection, const std::string& uuid,
-                                   const guest::Process& qemu) {
+std::string why_state_is_unmovable(int state, Connection& connection, const std::string& uuid) {
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
   if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
-  if (state == VIR_DOMAIN_PAUSED && would_crash_if_saved(connection, uuid, qemu)) {
-    return "it arrived here suspended, and QEMU would crash if it were moved before it has run; "
-           "`virsh resume` it, if only for a moment";
+  if (state == VIR_DOMAIN_PAUSED && has_given_up_its_disks(connection, uuid)) {
+    return "it has not run since an earlier migration, and QEMU cannot save it before it has; if "
+           "no "
+           "other host runs it, `virsh resume` it, if only for a moment";
   }
   return "";
 }

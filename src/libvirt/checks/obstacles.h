@@ -8,8 +8,7 @@
 namespace gangway::libvirt {
 
 // What lasts until an administrator acts, so that a drain need not try again.
-std::string why_state_is_unmovable(int state, Connection& connection, const std::string& uuid,
-                                   const guest::Process& qemu);
+std::string why_state_is_unmovable(int state, Connection& connection, const std::string& uuid);
 std::string why_blocks_are_unmovable(const guest::ProcessMemory& memory);
 
 // What passes by itself. `name` is the domain's. The answer holds for as long as a job does.

@@ -11,19 +11,24 @@ std::shared_ptr<void> Preparations::add(const std::string& uuid,
   std::vector<std::string> entries = prepared.writes;
   std::erase_if(entries, [](const std::string& path) { return !path.starts_with('/'); });
   for (const std::string& path : prepared.reads) entries.push_back(kOnlyToRead + path);
+  for (const std::string& path : prepared.writes) {
+    if (!prepared.is_by_manager) entries.push_back(kBrought + path);
+  }
   for (const std::string& tap : prepared.taps) entries.push_back("tap " + tap);
-  entries.emplace_back(kIsPrepared);
+  if (prepared.is_by_manager) entries.emplace_back(kIsPrepared);
   auto kept = std::make_shared<std::vector<std::string>>(std::move(entries));
   const std::lock_guard lock(mutex_);
   std::erase_if(entries_, [](const auto& each) { return each.second.expired(); });
-  entries_[uuid] = kept;
+  entries_.emplace(uuid, kept);
   return kept;
 }
 
 guest::Settings Preparations::added_to(guest::Settings settings, const std::string& uuid) {
   const std::lock_guard lock(mutex_);
-  if (const auto own = entries_.contains(uuid) ? entries_[uuid].lock() : nullptr)
-    settings.allow.insert(settings.allow.end(), own->begin(), own->end());
+  for (auto [each, end] = entries_.equal_range(uuid); each != end; ++each) {
+    if (const auto own = each->second.lock())
+      settings.allow.insert(settings.allow.end(), own->begin(), own->end());
+  }
   return settings;
 }
 

@@ -1,5 +1,5 @@
-// What this host's manager has prepared for one arriving domain, as entries like those of
-// guests.allow.
+// What this host's manager has prepared for one arriving domain, or its move has brought, as
+// entries like those of guests.allow.
 #pragma once
 
 #include <map>
@@ -13,13 +13,13 @@ namespace gangway::libvirt {
 // Any thread may call.
 class Preparations {
  public:
-  // It counts while the result lives.
+  // It counts while the result lives, beside that domain's others.
   std::shared_ptr<void> add(const std::string& uuid, const guest::DomainHost::Prepared& prepared);
   guest::Settings added_to(guest::Settings settings, const std::string& uuid);
 
  private:
   std::mutex mutex_;
-  std::map<std::string, std::weak_ptr<std::vector<std::string>>> entries_;  // by UUID
+  std::multimap<std::string, std::weak_ptr<std::vector<std::string>>> entries_;  // by UUID
 };
 
 // A copy of the domain for accesses_of(), in which the interfaces of its prepared taps are

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "base/lists.h"
+#include "base/still_reading.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/content.h"
@@ -78,8 +80,8 @@ std::vector<std::string> digests_of(const std::string& uri, const std::string& u
     const auto unread = std::ranges::find(digests, "");
     if (unread == digests.end()) return digests;
     if (now() < deadline) continue;
-    throw Error(Error::kFailed, "{:.200} is still being read, to compare it with the other host's",
-                disks[unread - digests.begin()].path.string());
+    throw Error(Error::kFailed, "{:.200}{}", disks[unread - digests.begin()].path.string(),
+                kStillBeingRead);
   }
 }
 
@@ -103,6 +105,15 @@ int empty_optional_drives(std::string& xml, const proto::DomainOffer& offer) {
   }
   if (dropped > 0) xml = print_xml(document.first_child());
   return dropped;
+}
+
+// A local disk loses its name again until the handover.
+void reach_by_descriptor(std::string& xml, const OpenDisk& disk) {
+  const pugi::xml_document document = parse_xml(xml);
+  for (const auto& file : document.select_nodes("domain/devices/disk/source/@file")) {
+    if (file.attribute().value() == disk.path) file.attribute() = disk.descriptor.c_str();
+  }
+  xml = print_xml(document.first_child());
 }
 
 }  // namespace
@@ -223,6 +234,10 @@ DestinationDisks::DestinationDisks(std::string uri, std::string uuid, guest::Pro
       if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
     }
     if (is_offered && is_same_file(*theirs, own)) continue;
+    if (is_offered && own.facts.written() && has(allowed, kBrought + own.path.string())) {
+      reach_by_descriptor(xml_, own);
+      continue;
+    }
     if (!is_offered || own.facts.written() || theirs->bytes() != own.facts.bytes()) {
       throw Error(Error::kNoRoom, "the destination would give it another disk for {:.100}: {:.200}",
                   own.facts.name(), own.path.empty() ? "its pool differs" : own.path.string());

@@ -1,6 +1,7 @@
 // Makes sure that a domain has the same disks after a move as before it, by what the two QEMUs have
-// open. A file that the guest writes must be the same file. One that it only reads may also be a
-// copy with the same content. Calls block for a bounded time, and throw Error. One at a time.
+// open. A file that the guest writes must be the same file, or the copy that its move has brought.
+// One that it only reads may be any copy with the same content. Calls block for a bounded time, and
+// throw Error. One at a time.
 #pragma once
 
 #include "libvirt/checks/access.h"

@@ -1,7 +1,6 @@
 #include "libvirt/checks/stalled_disks.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -116,6 +115,13 @@ std::string try_disks(const std::string& uri, const std::string& uuid,
       [uuid, files](virConnectPtr to) { return find_stalled_disk(to, uuid, files); });
 }
 
+void refuse(const std::string& disk) {
+  if (disk.empty()) return;
+  throw Error(Error::kFailed,
+              "the storage of {} has not answered for {}, and a pause would last until it does",
+              disk, format_duration(kPatience));
+}
+
 }  // namespace
 
 void StalledDisks::set_files(std::vector<OpenDisk> files) {
@@ -138,25 +144,6 @@ bool StalledDisks::check_briefly() {
     refuse(disk);
     if (now() < ended_at + kAnswerLasts) return true;
   }
-}
-
-void StalledDisks::run_after(std::function<void()> work) const {
-  run_detached([uri = uri_, uuid = uuid_, files = files_, work = std::move(work)] {
-    try {
-      while (!try_disks(uri, uuid, files).empty()) continue;
-    } catch (const Error& error) {
-      spdlog::warn("{}: uuid={}", error.what(), uuid);
-    }
-    work();
-  });
-}
-
-void StalledDisks::refuse(const std::string& disk) {
-  were_found_ = !disk.empty();
-  if (disk.empty()) return;
-  throw Error(Error::kFailed,
-              "the storage of {} has not answered for {}, and a pause would last until it does",
-              disk, format_duration(kPatience));
 }
 
 }  // namespace gangway::libvirt

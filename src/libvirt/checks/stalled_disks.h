@@ -9,7 +9,7 @@
 
 namespace gangway::libvirt {
 
-// One thread at a time may call; the last two calls may overlap a check. The checks throw Error.
+// One thread at a time may call. The checks throw Error.
 class StalledDisks {
  public:
   StalledDisks(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}
@@ -22,18 +22,11 @@ class StalledDisks {
   // The same, but it returns false if that takes more than a moment, and is then called again.
   bool check_briefly();
 
-  bool were_found() const { return were_found_; }  // by the last check
-  // Calls `work` on a thread of its own, once the disks answer or libvirtd fails.
-  void run_after(std::function<void()> work) const;
-
  private:
-  void refuse(const std::string& disk);  // unless it is empty
-
   const std::string uri_;
   const std::string uuid_;
   std::vector<OpenDisk> files_;
   std::future<std::pair<std::string, Time>> brief_check_;  // the stalled disk, and when it ended
-  std::atomic<bool> were_found_ = false;
 };
 
 }  // namespace gangway::libvirt

@@ -25,6 +25,8 @@ constexpr Duration kFirstNudgeAfter = 50ms;
 constexpr Duration kMaxNudgeInterval = 1s;
 constexpr size_t kMaxUnansweredNudges = 16;  // on one handle
 
+thread_local bool wants_new_connection = false;
+
 // Closing waits for libvirtd too.
 void close_soon(virConnectPtr connection) {
   start_on_spare_thread([=] { virConnectClose(connection); });
@@ -104,6 +106,9 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
   if (state_->overdue.contains(uuid)) {
     throw Error(Error::kUnknown, "{}: libvirtd has not answered an earlier call", doing);
   }
+  // Neither thread wakes the other under the lock. It might lose its core then, and every call of
+  // this connection would wait.
+  lock.unlock();
   const auto call = std::make_shared<Call>();
   start_on_spare_thread([state = state_, call, uuid, work = std::move(work)] {
     Handle handle;
@@ -121,13 +126,16 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     } catch (const std::exception& error) {
       call->error = Error(Error::kFailed, "{}", error.what());
     }
-    const std::lock_guard ended(state->mutex);
+    if (std::exchange(wants_new_connection, false)) state->is_clogged = true;
+    std::unique_lock ended(state->mutex);
     if (std::exchange(call->handle, nullptr)) --state->running;
     call->returned = true;
     if (call->given_up) state->overdue.erase(state->overdue.find(uuid));
+    ended.unlock();
     call->changed.notify_one();
   });
 
+  lock.lock();
   const Time deadline = now() + timeout;
   for (Duration interval = kFirstNudgeAfter;
        !call->changed.wait_until(lock, std::min(deadline, now() + interval),
@@ -146,6 +154,8 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
   }
   if (call->error) throw Error(call->error->kind(), "{}: {}", doing, call->error->what());
 }
+
+void renew_connection() { wants_new_connection = true; }
 
 Error last_error() {
   const bool missing = virGetLastErrorCode() == VIR_ERR_NO_DOMAIN;

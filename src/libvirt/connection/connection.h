@@ -57,7 +57,8 @@ class Connection {
 
 // ---- For the work of a call
 
-Error last_error();  // of this thread's last call of libvirt
+void renew_connection();  // later calls get a new one
+Error last_error();       // of this thread's last call of libvirt
 // These throw last_error() if libvirt has failed.
 int check(int result);
 template <typename T>

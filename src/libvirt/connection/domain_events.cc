@@ -47,6 +47,8 @@ class DomainEvents::Subscription {
     add<int, Text>(VIR_DOMAIN_EVENT_ID_METADATA_CHANGE);
     add<Text>(VIR_DOMAIN_EVENT_ID_DEVICE_ADDED);
     add<Text>(VIR_DOMAIN_EVENT_ID_DEVICE_REMOVED);
+    add<Text, unsigned long long>(VIR_DOMAIN_EVENT_ID_MEMORY_DEVICE_SIZE_CHANGE);
+    add<virTypedParameterPtr, int>(VIR_DOMAIN_EVENT_ID_TUNABLE);
     add<Text, int>(VIR_DOMAIN_EVENT_ID_TRAY_CHANGE);
     add<Text, int, int>(VIR_DOMAIN_EVENT_ID_BLOCK_JOB_2);
   }

@@ -28,8 +28,7 @@ void receive(virConnectPtr, virDomainPtr, const char* name, long long seconds, u
   const std::string details = json != nullptr ? json : "";
   std::vector<QemuEvents::Event>& events = inbox.events;
   const std::string_view kind = name;
-  if (kind == "MIGRATION_PASS" && !events.empty() && events.back().name == kind) events.pop_back();
-  const bool order_counts = kind == "STOP" || kind == "RESUME" || kind.starts_with("MIGRATION");
+  const bool order_counts = kind == "STOP" || kind == "RESUME";
   const auto repeats = [&](const QemuEvents::Event& old) {
     if (old.name != kind) return false;
     return order_counts ? events.size() >= kMaxOrderedEvents

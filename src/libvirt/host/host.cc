@@ -11,8 +11,10 @@
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
+#include "libvirt/checks/local_files.h"
 #include "libvirt/checks/next_boot.h"
 #include "libvirt/checks/prepared.h"
+#include "libvirt/checks/unplugged.h"
 #include "libvirt/connection/domain_events.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/host/examination.h"
@@ -32,6 +34,7 @@
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/old_labels.h"
 #include "libvirt/migration/phases.h"
+#include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/kept_state.h"
 #include "libvirt/storage/tpm.h"
@@ -72,13 +75,14 @@ class Host final : public guest::DomainHost {
 
   // Storage that hangs must not hold up the domain's other calls.
   std::optional<Description> describe(const std::string& uuid) override {
-    return connection_.call(
-        "describing a domain", "description of " + uuid,
-        [=, host = settings_.host](virConnectPtr to) { return libvirt::describe(to, uuid, host); });
+    return connection_.call("describing a domain", "description of " + uuid,
+                            [=, this](virConnectPtr to) {
+                              return libvirt::describe(to, uuid, settings_.host, directories_);
+                            });
   }
 
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
-    return libvirt::check_needs(connection_, needs, settings_.allow);
+    return libvirt::check_needs(connection_, needs, settings_.allow, directories_);
   }
 
   PagePools free_pools() override { return free_page_pools(); }
@@ -156,23 +160,34 @@ class Host final : public guest::DomainHost {
   }
 
   // libvirt needs no job for this, so it does not wait for the migration's.
-  void define_arrival(const proto::LibvirtDomain& domain,
-                      const proto::SavedDomain& saved) override {
+  std::function<void()> define_arrival(const proto::MoveFile& move) override {
+    const proto::LibvirtDomain& domain = move.guest().libvirt();
+    const proto::SavedDomain& saved = move.saved();
     try_checkpoints(domain.uuid(), saved);
-    if (!saved.persistent()) return;
-    compare_copies(domain.uuid(), saved);
-    connection_.call("defining a domain", domain.uuid(),
-                     [=, allowed = allowed_for(saved, domain.uuid())](virConnectPtr to) {
-                       const ArrivalClaim claim(unpack_xml(saved));
-                       const std::string xml =
-                           checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
-                       if (!awaits_finish(domain.name()))
-                         throw Error(Error::kNotFound, "its new instance has ended");
-                       if (saved.autostart() != is_autostart_parked(domain.name()))
-                         throw Error(Error::kConflict, "its autostart was changed during its move");
-                       set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
-                       define_with_its_variables(to, xml);
-                     });
+    if (!saved.persistent() && !domain.has_local_disks()) return [] {};
+    if (saved.persistent()) compare_copies(domain.uuid(), saved);
+    const auto work = [=, allowed = allowed_for(saved, domain.uuid())](virConnectPtr to) {
+      Headers headers;
+      if (domain.has_local_disks()) {
+        headers = check_headers(to, read_status(domain.name()).first_child().child("domain"),
+                                move.move(), domain, allowed);
+      }
+      if (!saved.persistent()) return headers;
+      const ArrivalClaim claim(unpack_xml(saved));
+      const std::string xml = checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
+      std::ranges::copy(
+          check_headers(to, parse_xml(xml).first_child(), move.move(), domain, allowed),
+          std::back_inserter(headers));
+      if (!awaits_finish(domain.name()))
+        throw Error(Error::kNotFound, "its new instance has ended");
+      if (saved.autostart() != is_autostart_parked(domain.name()))
+        throw Error(Error::kConflict, "its autostart was changed during its move");
+      set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
+      define_with_its_variables(to, xml);
+      return headers;
+    };
+    return std::bind_front(check_same_headers,
+                           connection_.call("defining a domain", domain.uuid(), work));
   }
 
   void define_again(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
@@ -268,11 +283,9 @@ class Host final : public guest::DomainHost {
   }
 
   uint64_t memory_of_next_boot(const std::string& uuid) override {
-    const uint64_t kib =
-        with_domain("reading a domain's size", uuid, [](const DomainHandle& domain) {
-          return versions_of(domain).last_child().child("memory").text().as_ullong();
-        });
-    return kib * kKiB;
+    return with_domain("reading a domain's size", uuid, [](const DomainHandle& domain) {
+      return plugged_bytes_of(versions_of(domain).last_child());
+    });
   }
 
   void start(const std::string& uuid) override {
@@ -309,10 +322,10 @@ class Host final : public guest::DomainHost {
   // ---- The move of a domain that is shut off
 
   std::optional<Description> describe_shut_off(const std::string& uuid) override {
-    return connection_.call("describing a domain", "description of " + uuid,
-                            [=, host = settings_.host](virConnectPtr to) {
-                              return libvirt::describe(to, uuid, host, Wanted::kShutOff);
-                            });
+    return connection_.call(
+        "describing a domain", "description of " + uuid, [=, this](virConnectPtr to) {
+          return libvirt::describe(to, uuid, settings_.host, directories_, Wanted::kShutOff);
+        });
   }
 
   proto::DomainFiles read_files(const std::string& uuid) override {
@@ -327,13 +340,29 @@ class Host final : public guest::DomainHost {
 
   void define_shut_off(const proto::MoveFile& move, const proto::DomainFiles& files) override {
     compare_copies(move.guest().libvirt().uuid(), move.saved());
-    connection_.call("defining a domain", move.guest().libvirt().uuid(),
-                     [=, allowed = allowed_for(move.saved())](virConnectPtr to) {
-                       libvirt::define_shut_off(to, move.guest().libvirt(), move.saved(), files,
-                                                allowed);
-                       libvirt::park_autostart(move.guest().libvirt().name());
-                     });
+    connection_.call(
+        "defining a domain", move.guest().libvirt().uuid(),
+        [=, allowed = allowed_for(move.saved(), move.guest().libvirt().uuid())](virConnectPtr to) {
+          check_headers(to, parse_foreign_xml(unpack_xml(move.saved())).child("domain"),
+                        move.move(), move.guest().libvirt(), allowed);
+          libvirt::define_shut_off(to, move.guest().libvirt(), move.saved(), files, allowed);
+          libvirt::park_autostart(move.guest().libvirt().name());
+        });
   }
+
+  // ---- Local files
+
+  disks::Directories disk_directories() const override { return directories_; }
+
+  std::string why_no_place(const std::string& uuid, const Path& path) override {
+    return connection_.call("looking for a file's place", "disks of " + uuid,
+                            [=, this](virConnectPtr to) {
+                              return libvirt::why_no_place(to, path, directories_, uuid);
+                            });
+  }
+
+  std::string identity_of(const Path& path) override { return storage_identity(path).value_or(""); }
+  Reading digest_of(const Path& path) override { return {poll_digest(path), percent_read(path)}; }
 
   // ---- The fence
 
@@ -342,6 +371,9 @@ class Host final : public guest::DomainHost {
   void install_hook() override {
     put_start_hook_in_force([this] { list(); });
   }
+
+  void ban_starts(const std::string& reason) override { set_start_ban(reason); }
+  bool bans_starts() override { return has_start_ban(); }
 
   void park_autostart(const proto::LibvirtDomain& domain) override {
     libvirt::park_autostart(domain.name());
@@ -464,6 +496,7 @@ class Host final : public guest::DomainHost {
   }
 
   const guest::Settings settings_;
+  const disks::Directories directories_{settings_.disk_directories};
   Connection& connection_;
   std::optional<DomainEvents> events_;
   Preparations prepared_;

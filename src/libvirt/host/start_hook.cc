@@ -10,7 +10,9 @@
 
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/migration/arrival_note.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/migration/save_fifo.h"
 #include "libvirt/migration/spare_mark.h"
 
 namespace gangway::libvirt {
@@ -23,20 +25,27 @@ constexpr char kDaemonHook[] = "/etc/libvirt/hooks/daemon.d/gangway-move";
 // Each of libvirt's daemons names its process here when it runs the hook, as it starts or reloads.
 // The name of its program follows.
 constexpr char kReceipt[] = "/run/libvirt/gangway.hook-of-";
+// While this file exists, no domain starts. It has the reason. A boot empties its directory.
+constexpr char kStartBan[] = "/run/libvirt/gangway.no-starts";
 constexpr std::array kDaemons{"libvirtd", "virtqemud"};
 constexpr Duration kReloadTimeout = 10s;
 constexpr Duration kBetweenReloads = 1s;
 
 constexpr char kScript[] = R"sh(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled,
-# and from taking the disks away from a guest when the spare copy of its move ends.
+# and from taking the disks away from a guest when the spare copy of its move ends. It also notes
+# whether an arriving domain could have run before it ended. While a roll may switch this host
+# off, it lets no domain start. As libvirtd starts, it frees any QEMU that a move holds still.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$0" != {1} ] || {{ cat /proc/$PPID/stat >{6}$$ && mv {6}$$ "{6}$(cat /proc/$PPID/comm)"; }}
 {7}
+{10}
 case $2 in prepare | stopped | release) ;; *) exit 0 ;; esac
 while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do :; done
+{8}
 {5}
 [ "$2 $3" = "prepare begin" ] || exit 0
+[ ! -f {9} ] || {{ cat {9} >&2; exit 1; }}
 IFS='<>' read -r indent tag title rest
 [ -f "{0}/$uuid" ] || [ "$tag $title" = "title {4}" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
@@ -64,7 +73,8 @@ void write_start_hook() {
   namespace fs = std::filesystem;
   const std::string script =
       fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot,
-                  kPlaceholderTitle, script_for_spare_marks(), kReceipt, script_for_left_mounts());
+                  kPlaceholderTitle, script_for_spare_marks(), kReceipt, script_for_left_mounts(),
+                  script_for_arrivals(), kStartBan, script_for_held_saves());
   if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return;
   spdlog::info("writing libvirt's hook {}", kHook);
   // libvirtd may have reloaded while the hook was gone.
@@ -77,6 +87,17 @@ void write_start_hook() {
   fs::create_symlink(kHook, kDaemonHook);
   for (const Path& each : {of_daemon, directory / "..", directory / "../.."}) sync_directory(each);
 }
+
+void set_start_ban(const std::string& reason) {
+  if (reason.empty()) {
+    std::filesystem::remove(kStartBan);
+    return;
+  }
+  std::filesystem::create_directories(Path(kStartBan).parent_path());
+  replace_unsynced_file(kStartBan, reason + "\n");
+}
+
+bool has_start_ban() { return ::access(kStartBan, F_OK) == 0; }
 
 void reload_libvirtd() {
   const std::optional<pid_t> libvirtd = find_libvirtd();

@@ -4,6 +4,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "libvirt/checks/named_disks.h"
+#include "libvirt/checks/unplugged.h"
 #include "libvirt/storage/belongings.h"
 
 namespace gangway::libvirt {
@@ -113,13 +114,14 @@ std::string why_data_stays(pugi::xml_node domain) { return first_sign(domain, kD
 
 proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::GuestDefinition definition;
-  // It is always in KiB, and libvirt rounds it up only as the domain starts.
-  const uint64_t bytes = domain.child("memory").text().as_ullong() * kKiB;
+  // libvirt rounds it up only as the domain starts.
+  const uint64_t bytes = plugged_bytes_of(domain);
   definition.set_memory_bytes((bytes + kPageSize - 1) / kPageSize * kPageSize);
   const pugi::xml_node vcpus = domain.child("vcpu");
   definition.set_vcpus(vcpus.attribute("current").as_uint(vcpus.text().as_uint()));
   proto::LibvirtDomain& libvirt = *definition.mutable_libvirt();
   libvirt.set_uuid(domain.child_value("uuid"));
+  libvirt.set_unplugged_bytes(domain.child("memory").text().as_ullong() * kKiB - bytes);
   libvirt.set_name(domain.child_value("name"));
   libvirt.set_obstacle(why_data_stays(domain));
   if (libvirt.obstacle().empty()) libvirt.set_obstacle(first_sign(domain, kObstacles));

@@ -1,16 +1,20 @@
 #include "libvirt/inventory/listing.h"
 
+#include "guest/process/procfs.h"
 #include "libvirt/checks/foresight.h"
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/keys.h"
 #include "libvirt/checks/left_state.h"
+#include "libvirt/checks/local_files.h"
 #include "libvirt/checks/needs.h"
 #include "libvirt/checks/next_boot.h"
+#include "libvirt/checks/qemu_devices.h"
 #include "libvirt/checks/variables_links.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
+#include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/servers.h"
 #include "libvirt/storage/variables_file.h"
@@ -43,6 +47,10 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
     for (const auto& [page_bytes, bytes] : huge_pages_of(find_process(domain)).bytes)
       needs.insert(fmt::format("huge {} {}", page_bytes, bytes));
   }
+  if (!domain.is_shut_off() && has_process(domain)) {
+    const auto arguments = guest::procfs::read(find_process(domain).pid(), "cmdline");
+    needs.merge(device_needs_of(xml.live, arguments.value_or("")));
+  }
   if (is_defined) {
     host.add_for_next_boot(xml.next, needs);
     needs.merge(key_needs_of(connection, xml.next, running));
@@ -60,6 +68,15 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   add_foresight(connection, xml.live, xml.offered, xml.next, next_boot.copies(), domain);
 }
 
+// libvirt gives any stop in a migration job that reason, also in the job of a dry run. A migration
+// that has saved the guest leaves another state in QEMU, and a move of Gangway's leaves its file.
+bool was_suspended_in_a_job(DomainState known, virDomainPtr domain) {
+  return known.state == VIR_DOMAIN_PAUSED && known.reason == VIR_DOMAIN_PAUSED_MIGRATION &&
+         !has_lasting_job(virDomainGetName(domain)) &&
+         !std::filesystem::exists(Path(kMoveFiles) / uuid_of(domain)) &&
+         !is_left_by_migration(domain);
+}
+
 Motion motion_in(DomainState known, virDomainPtr domain) {
   const auto [state, reason] = known;
   const bool is_paused = state == VIR_DOMAIN_PAUSED;
@@ -69,8 +86,10 @@ Motion motion_in(DomainState known, virDomainPtr domain) {
     return Motion::kArriving;
   }
   if (state == VIR_DOMAIN_RUNNING || state == VIR_DOMAIN_BLOCKED) return Motion::kRuns;
-  if (state == VIR_DOMAIN_PMSUSPENDED || (is_paused && reason == VIR_DOMAIN_PAUSED_USER))
+  if (state == VIR_DOMAIN_PMSUSPENDED || (is_paused && reason == VIR_DOMAIN_PAUSED_USER) ||
+      was_suspended_in_a_job(known, domain)) {
     return Motion::kSuspended;
+  }
   if (is_paused && reason == VIR_DOMAIN_PAUSED_IOERROR) return Motion::kDiskError;
   // An arrival that has just ended has no status either.
   return check(virDomainIsActive(domain)) != 0 ? Motion::kPausedOtherwise : Motion::kShutOff;
@@ -104,7 +123,9 @@ std::vector<DomainHost::Listed> list(virConnectPtr connection) {
 }
 
 std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid,
-                                                const std::string& own_host, Wanted wanted) {
+                                                const std::string& own_host,
+                                                const disks::Directories& directories,
+                                                Wanted wanted) {
   const bool is_shut_off = wanted == Wanted::kShutOff;
   const DomainHandle domain = find_domain(connection, uuid);
   const Motion motion = domain ? motion_of(domain) : Motion::kShutOff;
@@ -160,6 +181,9 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   try {
     add_needs(connection, {live.first_child(), offered.first_child(), next.first_child()},
               found.saved.persistent(), own_host, described);
+    offer_local_files(connection, is_shut_off ? pugi::xml_node() : live.first_child(),
+                      found.saved.persistent() ? next.first_child() : pugi::xml_node(), directories,
+                      own_host, described);
   } catch (const Error& error) {
     // A pool that has been stopped, say, must not keep the domain from being listed.
     if (virConnectIsAlive(connection) != 1 || (is_shut_off && error.kind() == Error::kUnknown))

@@ -13,6 +13,7 @@ enum class Wanted { kActive, kShutOff };
 std::optional<guest::DomainHost::Description> describe(virConnectPtr connection,
                                                        const std::string& uuid,
                                                        const std::string& own_host,
+                                                       const disks::Directories& directories,
                                                        Wanted wanted = Wanted::kActive);
 
 }  // namespace gangway::libvirt

@@ -4,49 +4,42 @@
 
 #include <thread>
 
-#include "libvirt/connection/xml.h"
-#include "libvirt/migration/job_end.h"
-#include "libvirt/qemu/run_state.h"
+#include "libvirt/migration/left_pause.h"
+#include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/storage/detached.h"
 
 namespace gangway::libvirt {
 namespace {
 
 constexpr Duration kWatchInterval = 50ms;
-constexpr Duration kQemuAnswersWithin = 2s;  // unless it has begun its save
+constexpr Duration kSleepIsRepairedWithin = 10s;
 
 }  // namespace
 
-Attempt::Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images,
-                 Hold hold)
+Attempt::Attempt(const std::string& uri, const std::string& uuid, std::string name,
+                 guest::Process qemu, const ImageLinks& images, Path notes)
     : uri_(uri),
       uuid_(uuid),
+      name_(std::move(name)),
+      qemu_(std::move(qemu)),
       images_(images),
-      hold_(std::move(hold)),
+      notes_(std::move(notes)),
       events_(Connection(uri), uuid, JobHistory::kEvents),
-      job_(std::make_shared<SourceJob>(uri, uuid)),
-      events_of_job_(std::in_place, job_->connection(), uuid, JobHistory::kEvents) {
-  const pugi::xml_document xml = parse_xml(job_->xml());
-  known_.preserves_a_crash = !!xml.select_node("domain[on_crash='preserve']");
-  known_.watchdog_pauses = !!xml.select_node("domain/devices/watchdog[@action='pause']");
-  known_.at_begin = events_.look().state;
-}
+      job_(std::make_shared<SourceJob>(uri, uuid)) {}
 
 // libvirt may call a guest running that sleeps, or that has powered off to be restarted.
 void Attempt::check_before_start() {
-  const std::string run_state = ask_run_state(*job_);
+  const std::string run_state = ask_run_state();
   JobHistory history = look();
   history.run_state = run_state;
-  const std::string change = judge(history).change;
+  const std::string change = why_move_ends(history);
   if (change.empty()) return;
-  if (run_state == "suspended") repair_sleep(*job_, [this] { return look(); });
+  if (run_state == "suspended") repair_sleep();
   throw Error(Error::kConflict, "{}", change);
 }
 
-void Attempt::start(const Path& directory, uint64_t memory_bytes,
-                    const std::string& prepared_cookie) {
-  saver_ = std::make_unique<StateSaver>(job_, directory, memory_bytes, prepared_cookie);
-  known_.qemu_may_stop_it = !saver_->waits_for_our_stop();
+void Attempt::start() {
+  job_->prepare_anchor(qemu_, command_for_left_pause(uri_, uuid_, name_, notes_));
   std::thread([weak = weak_from_this()] {
     for (;; std::this_thread::sleep_for(kWatchInterval)) {
       const std::shared_ptr<Attempt> self = weak.lock();
@@ -60,92 +53,90 @@ void Attempt::start(const Path& directory, uint64_t memory_bytes,
   }).detach();
 }
 
-JobHistory Attempt::history_with(std::vector<QemuEvents::Event> events) {
-  const std::lock_guard lock(mutex_);
-  JobHistory history = known_;
-  history.events = std::move(events);
-  history.gangway_stopped_it = job_->has_suspended();
-  return history;
-}
-
-// If libvirtd has died, a suspend may have been its last deed, and the next one will undo that.
-// QEMU still knows, and its monitor is free until then.
 JobHistory Attempt::look() {
-  try {
-    QemuEvents::Seen seen = events_.look();
-    JobHistory history = history_with(std::move(seen.events));
-    history.state = seen.state;
-    return history;
-  } catch (const Error&) {
-    std::call_once(asking_qemu_, [this] {
-      const pugi::xml_document xml = parse_xml(job_->xml());
-      note_if_paused(run_state_without_libvirtd(xml.first_child().child_value("name")));
-    });
-    throw;
-  }
-}
-
-// QEMU calls no stop of its own "paused".
-void Attempt::note_if_paused(const std::string& run_state) {
+  QemuEvents::Seen seen = events_.look();
   const std::lock_guard lock(mutex_);
-  if (run_state == "paused") known_.run_state = run_state;
+  return {at_begin_, std::move(seen.events), run_state_, seen.state};
 }
 
-JobHistory Attempt::history_without_libvirtd() {
-  std::unique_lock lock(mutex_);
-  auto events = (events_of_job_ ? *events_of_job_ : events_).heard();
-  lock.unlock();
-  return history_with(std::move(events));
+std::string Attempt::ask_run_state() {
+  return job_->ask("asking its QEMU for its state", "query-status").value("status", "");
 }
 
-bool Attempt::check() {
-  std::unique_lock checking(checking_);
-  const Verdict verdict = judge(look());
-  std::unique_lock lock(mutex_);
-  if (change_.empty() && is_watched_) {
-    change_ = verdict.change;
-    if (verdict.stopped_early) stopped_early_ = true;
-    if (change_.empty() && was_running_at_begin()) note_suspend(verdict.should_be_paused);
-  }
-  const std::string change = change_;
-  lock.unlock();
-  checking.unlock();
-  // Others can end the job too, as `virsh domjobabort` does, and libvirt then resumes the guest.
-  if (!change.empty() || (verdict.has_failed && verdict.should_be_paused)) cancel();
-  if (!change.empty()) throw Error(Error::kConflict, "{}", change);
-  return !verdict.should_be_paused;
-}
-
-// Under `mutex_`. From allow_stop() on, the hold is the caller's to write.
-void Attempt::note_suspend(bool is_suspended) {
-  if (known_.pause_asked_at || has_noted_suspend_ == is_suspended) return;
-  is_suspended ? hold_.begin_owing_a_suspend() : hold_.end();
-  has_noted_suspend_ = is_suspended;
-  if (is_suspended) spdlog::info("a domain has been suspended during its move");
-}
-
-// QEMU may go on to its save with no other event, and the suspend then looks like its own stop.
-void Attempt::allow_stop() {
-  std::unique_lock lock(mutex_);
-  if (known_.pause_asked_at) return;
-  known_.pause_asked_at = now();
-  events_of_job_.reset();
-  if (!has_noted_suspend_) return;
-  lock.unlock();
-  auto answer = run_detached([job = job_] { return ask_run_state(*job); });
-  if (answer.wait_for(kQemuAnswersWithin) == std::future_status::ready)
-    note_if_paused(answer.get());
-}
-
-// QEMU crashes if it resumes a guest whose save it has completed while that slept. So the check
-// comes first, while QEMU is still held.
-StateSaver::State Attempt::finish() {
-  check();
-  try {
-    StateSaver::State state = saver_->finish();
+void Attempt::check() {
+  std::string change = why_move_ends(look());
+  {
     const std::lock_guard lock(mutex_);
-    if (!state.run_state.empty()) known_.run_state = state.run_state;
-    return state;
+    if (change_.empty() && is_watched_) change_ = change;
+    change = change_;
+  }
+  if (change.empty()) return;
+  cancel();
+  throw Error(Error::kConflict, "{}", change);
+}
+
+// libvirt lets nobody resume a domain in the job, so one that is paused now stays so.
+void Attempt::stop() {
+  const std::lock_guard ending(ending_);
+  if (stays_paused_) throw Error(Error::kFailed, "the domain's migration has been cancelled");
+  const bool is_running = job_->is_running();
+  Hold(notes_).begin(is_running);
+  has_stopped_it_ = is_running;
+  if (is_running) job_->suspend();
+}
+
+// QEMU answers only once its stop has waited for the disks, and after the events that came before.
+void Attempt::hold_qemu() {
+  const std::string run_state = ask_run_state();
+  {
+    const std::lock_guard lock(mutex_);
+    run_state_ = run_state;
+  }
+  if (run_state != "paused") check();
+  // libvirt has not heard of a resume by QEMU's monitor, or has ignored the suspend.
+  if (run_state == "running") throw Error(Error::kConflict, "the guest did not stop for its pause");
+  // QEMU 7.2 crashes if it must give up disks that it has not taken up since the last migration.
+  if (at_begin_.state == VIR_DOMAIN_PAUSED) {
+    with_handle("asking whether its disks are active", [](const DomainHandle& domain) {
+      if (has_inactive_disks(domain)) throw Error(Error::kConflict, "they are not");
+    });
+  }
+  save_.hold();
+  checked_while_held_ = run_detached([weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->check();
+  });
+}
+
+void Attempt::with_handle(std::string_view doing, void (*work)(const DomainHandle&)) {
+  job_->with_domain(doing, [work](virDomainPtr domain) {
+    libvirt::check(virDomainRef(domain));
+    work(DomainHandle(domain));
+    return "";
+  });
+}
+
+// Nothing happens in a QEMU that is held, so the check of hold_qemu() has seen all that came
+// before.
+std::string Attempt::finish(uint64_t max_bytes) {
+  checked_while_held_.get();
+  job_->forget_left_pause();  // only this daemon may now decide whether QEMU opens its disks again
+  std::string saved;
+  explain_failure([&] { saved = save_.finish(max_bytes); });
+  return saved;
+}
+
+void Attempt::give_up_disks() {
+  explain_failure([&] { save_.give_up_disks(); });
+  check();
+  const std::lock_guard lock(mutex_);
+  is_watched_ = false;
+  if (!change_.empty()) throw Error(Error::kConflict, "{}", change_);
+}
+
+// A step fails if the watch has cancelled the job, which then knows the better reason.
+void Attempt::explain_failure(const std::function<void()>& step) {
+  try {
+    step();
   } catch (const Error&) {
     const std::lock_guard lock(mutex_);
     if (change_.empty()) throw;
@@ -161,42 +152,57 @@ std::optional<Time> Attempt::last_stop() {
   return last;
 }
 
+void Attempt::abandon() {
+  is_watched_ = false;
+  job_->forget_left_pause();
+  save_.interrupt();
+}
+
 bool Attempt::cancel() {
   const std::lock_guard ending(ending_);
   if (stays_paused_) return *stays_paused_;
   is_watched_ = false;
-  stays_paused_ = end_and_keep_pause();
-  const std::lock_guard lock(mutex_);
-  if (has_noted_suspend_ && !owes_a_suspend_)
-    known_.pause_asked_at ? hold_.begin(/*was_running=*/!*stays_paused_) : hold_.end();
+  stays_paused_ = end_job();
   return *stays_paused_;
 }
 
-// libvirt resumes a domain that was running at Begin, whoever has paused it since.
-bool Attempt::end_and_keep_pause() {
-  if (!images_.put_back(/*is_saving=*/true) && can_stay_paused() && !images_.put_back())
-    return true;
-  const Look look = [this] { return this->look(); };
-  end_job(uri_, uuid_, *job_, *saver_, look);
+// Commands may be waiting for the job, so the disks are taken up again before it ends.
+bool Attempt::end_job() {
+  const bool may_have_saved = save_.interrupt();
+  const bool has_own_images = !may_have_saved || images_.put_back();
+  bool stays_paused = !has_own_images;
   try {
     const JobHistory history = look();
-    const bool stays_paused = judge(history).should_be_paused;
-    if (stays_paused && history.state->state != VIR_DOMAIN_PAUSED) job_->suspend_again();
-    if (history.has("GUEST_PANICKED")) finish_restart(*job_, look);
-    if (history.has("SUSPEND")) repair_sleep(*job_, look);
-    return stays_paused;
+    stays_paused |= is_left_to_libvirt(history);
+    if (has_stopped_it_ && !stays_paused) {
+      job_->cancel();
+    } else {
+      if (may_have_saved && has_own_images) with_handle("activating its disks", activate_disks);
+      job_->end();
+    }
+    if (history.has("SUSPEND")) repair_sleep();
   } catch (const Error& error) {
+    // The job ends with its connection, and the domain can then be resumed as any other.
     spdlog::warn("cancelling a domain's migration: {}", error.what());
-    return owes_a_suspend_ =
-               was_running_at_begin() && judge(history_without_libvirtd()).should_be_paused;
   }
+  return stays_paused;
 }
 
-// QEMU and libvirt resume a guest whose stream fails, but not one whose stream has ended.
-bool Attempt::can_stay_paused() {
-  if (!saver_->stopped_since()) return false;
-  saver_->release_qemu();
-  return !saver_->is_performing_after(Connection::kTimeout) && saver_->has_performed();
+void Attempt::repair_sleep() {
+  const auto tell_qemu = [&](const std::string& command) {
+    job_->ask("mending its state", command);
+  };
+  for (const Time deadline = now() + kSleepIsRepairedWithin; now() < deadline;
+       std::this_thread::sleep_for(5ms)) {
+    const std::string in_qemu = ask_run_state();
+    const Repair repair = next_repair(events_.look().state, in_qemu);
+    if (ask_run_state() != in_qemu) continue;
+    if (repair == Repair::kNone) return;
+    if (repair == Repair::kWake) tell_qemu("system_wakeup");
+    if (repair == Repair::kStopInQemu) tell_qemu("stop");
+    if (repair == Repair::kContinueInQemu) tell_qemu("cont");
+    if (repair == Repair::kResume) job_->resume();
+  }
 }
 
 }  // namespace gangway::libvirt

@@ -8,6 +8,7 @@
 #include "libvirt/migration/resuming.h"
 #include "libvirt/migration/spare_mark.h"
 #include "libvirt/qemu/inactive_disks.h"
+#include "libvirt/qemu/kvm_clock.h"
 #include "libvirt/qemu/ram_blocks.h"
 #include "libvirt/storage/kept_state.h"
 
@@ -51,6 +52,7 @@ void Domain::begin_arrival(std::unique_ptr<Incoming> incoming) {
 }
 
 void Domain::take_over() {
+  SaveFifo::release_left(domain_.name());
   if (is_held() && hold_.is_quiet_stop()) try_to_end_quiet_stop();
   if (is_held()) {
     owners_at_source_.lock(kUntilUnlocked);
@@ -77,10 +79,6 @@ void Domain::resume() {
     if (!held_at || !was_suspended_since(domain, *held_at)) resume_if_paused(domain);
   };
   if (hold_.was_running()) change("resuming a domain", resume);
-  if (hold_.owes_a_suspend()) {
-    change("suspending a domain again", std::bind_front(suspend_after_job, domain_.name()));
-    has_suspended_again_ = true;
-  }
   if (!hold_.was_running() && images_.put_back()) try_to_activate_disks();
   settle_images();
   if (outgoing_.has_begun() && !hold_.is_quiet_stop()) try_to_announce();
@@ -143,9 +141,27 @@ std::string Domain::resume_arrival() {
     hold_.end();
   }
   resume();
-  if (incoming_) incoming_->end_short_slices();
+  if (incoming_) incoming_->note_resumed();
   arrival_.remove();
   return "";
+}
+
+guest::Vmm::Ran Domain::ran_since_arrival() {
+  if (arrival_.never_ran()) return Ran::kNo;
+  const std::optional<std::string> loaded = arrival_.clock();
+  if (!loaded) return Ran::kUnknown;
+  const auto ask = [&](auto question) {
+    return connection_.call("asking whether a domain has run", uuid_,
+                            [uuid = uuid_, question](virConnectPtr to) {
+                              return question(get_domain(to, uuid).get());
+                            });
+  };
+  if (ask(uses_kvm) && !keep_loaded_clock(memory_.process(), QemuRecords(memory_)))
+    return ask(kvm_has_run) ? Ran::kYes : Ran::kUnknown;
+  DeviceSave save(std::make_shared<SourceJob>(uri_, uuid_, SourceJob::For::kInheriting),
+                  memory_.process(), domain_.name());
+  const std::string devices = save.copy(guest::max_device_state_bytes(memory_.pages() * kPageSize));
+  return clock_in(devices) == *loaded ? Ran::kNo : Ran::kYes;
 }
 
 bool Domain::forbid_resume() {
@@ -153,7 +169,8 @@ bool Domain::forbid_resume() {
     return state_of(get_domain(to, uuid).get()).state == VIR_DOMAIN_PAUSED;
   };
   if (!latch_.close(/*was_running=*/true).empty() ||
-      !connection_.call("asking for a domain's state", uuid_, is_paused)) {
+      !connection_.call("asking for a domain's state", uuid_, is_paused) ||
+      ran_since_arrival() == Ran::kYes) {
     return false;
   }
   arrival_.write_never_ran();
@@ -162,8 +179,7 @@ bool Domain::forbid_resume() {
 
 // Before the latch of forbid_resume() is opened.
 void Domain::allow_resume() {
-  if (arrival_.never_ran() && ResumeLatch::find(memory_.process()))
-    arrival_.write_resumable(memory_.process());
+  if (arrival_.never_ran() && ResumeLatch::find(memory_.process())) arrival_.write_resumable();
 }
 
 void Domain::stay_suspended() {
@@ -211,14 +227,12 @@ std::string Domain::why_unmovable() {
   // It would arrive as if its user had suspended it, and no alert would tell of it any more.
   if (state == VIR_DOMAIN_PAUSED && found.reason == VIR_DOMAIN_PAUSED_IOERROR)
     return "an error of its disk has paused it; mend that, and `virsh resume` it";
-  std::string reason = why_state_is_unmovable(state, connection_, uuid_, memory_.process());
+  std::string reason = why_state_is_unmovable(state, connection_, uuid_);
   // QEMU also gives up its disks for the last moments of `virsh migrate` or `virsh save`.
   if (!reason.empty() && state == VIR_DOMAIN_PAUSED &&
       (has_lasting_job(domain_.name()) || ask_state().state != state)) {
     throw Error(Error::kConflict, "it is paused for another job of libvirt's, such as a migration");
   }
-  if (reason.empty() && state == VIR_DOMAIN_PAUSED)
-    reason = outgoing_.obstacles().while_suspended();
   if (reason.empty()) reason = outgoing_.obstacles().recent();
   if (reason.empty()) reason = outgoing_.obstacle_of_disks();
   return reason;
@@ -235,8 +249,9 @@ std::string Domain::foresee_refusal() {
 }
 
 bool Domain::has_other_memory() {
-  return !why_blocks_are_unmovable(memory_).empty() ||
-         count_small_pages(memory_.process()) > with_annex_.annex_pages();
+  const std::vector<guest::Block> blocks = guest::find_ram_blocks(memory_.process());
+  return large_blocks_of(memory_.process(), blocks) != memory_.blocks() ||
+         count_small_pages(blocks) > with_annex_.annex_pages();
 }
 
 // A domain that is held or arriving shares its disks with an instance on another host. A plain
@@ -248,7 +263,7 @@ void Domain::destroy() {
   try {
     if (is_alive() && !(incoming_ && incoming_->cancel()) && is_held()) confirm();
   } catch (const Error& error) {
-    spdlog::warn("{}; destroying it instead", error.what());
+    if (is_alive()) spdlog::warn("{}; destroying it instead", error.what());
   }
   try {
     change("destroying a domain",
@@ -279,7 +294,8 @@ void Domain::end_copy_that_owns_disks() {
   } catch (const Error& error) {
     owners_at_source_.lock(kUntilUnlocked);
     if (error.kind() == Error::kUnknown) throw;
-    spdlog::warn("{}; destroying it instead", error.what());
+    // An earlier Confirm may have ended it while this call waited.
+    if (is_alive()) spdlog::warn("{}; destroying it instead", error.what());
     change("destroying a domain",
            [](const DomainHandle& domain) { check(virDomainDestroy(domain.get())); });
   }

@@ -32,12 +32,11 @@ class Domain final : public guest::Vmm {
   std::string finish_arrival() override;
   std::string resume_arrival() override;
   bool forbid_resume() override;
-  Ran ran_since_arrival() override { return arrival_.ran_since_resumable(memory_.process()); }
+  Ran ran_since_arrival() override;
   void stay_suspended() override;
   void keep_paused() override;
   void leave_to_administrator() override;
   bool was_open_to_commands() override { return had_lost_job_ || idle_job_.has_found_gap(); }
-  bool has_suspended_again() override { return has_suspended_again_.exchange(false); }
 
   std::string why_unmovable() override;
   std::string foresee_refusal() override;
@@ -73,9 +72,8 @@ class Domain final : public guest::Vmm {
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;
   std::atomic<bool> had_lost_job_ = false;  // when it was ended
-  std::atomic<bool> has_suspended_again_ = false;
-  std::optional<Time> resumed_at_;  // by resume_arrival()
-  bool has_tried_latch_ = false;    // in keep_paused()
+  std::optional<Time> resumed_at_;          // by resume_arrival()
+  bool has_tried_latch_ = false;            // in keep_paused()
   // If an earlier daemon left it held, and the guest may have run since.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move

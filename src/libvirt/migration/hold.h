@@ -13,20 +13,16 @@ class Hold {
   // A domain that was not running stays paused when the hold ends.
   void begin(bool was_running) const { write(was_running ? kWasRunning : "paused"); }
   void begin_quiet_stop() const { write(kQuietStop); }
-  // Its user has suspended it in a migration job, whose end makes libvirt resume it.
-  void begin_owing_a_suspend() const { write(kOwesSuspend); }
   void end() const { std::filesystem::remove(file_); }
 
   bool exists() const { return std::filesystem::exists(file_); }
   auto began_at() const { return std::filesystem::last_write_time(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning || is_quiet_stop(); }
   bool is_quiet_stop() const { return read_file(file_) == kQuietStop; }
-  bool owes_a_suspend() const { return exists() && read_file(file_) == kOwesSuspend; }
 
  private:
   static constexpr std::string_view kWasRunning = "running";
   static constexpr std::string_view kQuietStop = "quiet stop";
-  static constexpr std::string_view kOwesSuspend = "to be suspended";
 
   void write(std::string_view what) const { replace_unsynced_file(file_, what); }
 

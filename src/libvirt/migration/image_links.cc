@@ -13,6 +13,7 @@
 #include <sstream>
 #include <thread>
 
+#include "disks/custody.h"
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/storage/as_owner.h"
@@ -205,15 +206,20 @@ struct ImageLinks::State {
   }
 
   // It does nothing if QEMU will not open the path again, or already writes to the other file.
-  bool put_in_place(const Image& image, bool is_saving) {
+  bool put_in_place(const Image& image) {
     auto owner = image.act_as_owner();
     if (!has_lost_its_path(image)) return true;
+    if (const auto hidden = disks::find_hidden(image.path, image.id.second)) {
+      if (::renameat2(AT_FDCWD, hidden->c_str(), AT_FDCWD, image.path.c_str(), RENAME_NOREPLACE) ==
+          0)
+        return true;
+    }
     const std::optional<FileId> other = file_id(image.path);
     owner.reset();
     if (is_retired(image)) return true;
     const bool is_another_disk = std::ranges::count(read(), other, &Image::id) != 0;
     if (!qemu.is_alive() || (!is_another_disk && writes_to(qemu, other))) return true;
-    if (!is_saving && writes_to(qemu, image.id)) return true;
+    if (writes_to(qemu, image.id)) return true;
     owner = image.act_as_owner();
     if (!has_link(image)) return false;
     if (::rename(image.path.c_str(), image.aside().c_str()) != 0 && errno != ENOENT) return false;
@@ -236,7 +242,7 @@ struct ImageLinks::State {
     auto owner = image.act_as_owner();
     const bool is_in_place = !has_lost_its_path(image);
     const bool is_aside = has_aside(image), is_linked = has_link(image);
-    if (is_in_place && !is_aside) {
+    if (!is_aside && (is_in_place || disks::find_hidden(image.path, image.id.second))) {
       const bool is_spare = is_guest_here || image.owns_link;
       if (is_spare && is_linked && !is_reached_through_link(image)) remove_link(image);
       return true;
@@ -325,7 +331,7 @@ void ImageLinks::check_seen(const std::set<uint64_t>& linked) const {
     for (const Image& image : state.read()) {
       if (!linked.contains(image.id.second) || is_on_local_storage(image.path)) continue;
       const auto owner = image.act_as_owner();
-      if (has_link(image)) continue;
+      if (has_link(image) || disks::find_hidden(image.path, image.id.second)) continue;
       throw Error(Error::kNoRoom,
                   "the destination would give it another disk: its {:.200} lacks the link that the "
                   "source has just made, so it may be on a mirror of the source's storage",
@@ -337,11 +343,11 @@ void ImageLinks::check_seen(const std::set<uint64_t>& linked) const {
 }
 
 // Storage that does not answer keeps QEMU from opening anything too.
-bool ImageLinks::put_back(bool is_saving) const {
+bool ImageLinks::put_back() const {
   if (::access(state_->list.c_str(), F_OK) != 0) return true;
-  return run([is_saving](State& state) {
+  return run([](State& state) {
            bool are_back = true;
-           for (const Image& image : state.read()) are_back &= state.put_in_place(image, is_saving);
+           for (const Image& image : state.read()) are_back &= state.put_in_place(image);
            return are_back;
          })
       .value_or(true);

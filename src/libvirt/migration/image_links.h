@@ -1,10 +1,11 @@
 // Keeps a guest on its own images, if others replace or delete them while it is paused.
 //
-// QEMU closes each image that it writes to, and opens it again by its path: when it ends a
-// migration's stream, and when the guest runs again at either end. So the source gives each image
+// QEMU closes each image that it writes to, and opens it again by its path: when it has
+// saved the devices, and when the guest runs again at either end. So the source gives each image
 // a second name, a hard link beside it, for as long as an attempt lasts. Either end puts the image
 // back at its path before QEMU opens it. The other file gets that path again afterwards, so all is
-// as if there had been no move.
+// as if there had been no move. A local disk that its move has hidden (disks/custody.h) gets its
+// name back likewise.
 //
 // The images are listed in the instance's notes, so that a later daemon knows them. An image
 // counts only until a snapshot or a block job gives its disk another. Any thread may call. No call
@@ -35,8 +36,8 @@ class ImageLinks {
 
   // Call it before QEMU may open them. If it returns false, a path leads to another file, and the
   // guest must not run. That happens on storage that has no hard links.
-  // Under libvirt 11, QEMU keeps its images open. That shows only once it has saved its state.
-  bool put_back(bool is_saving = false) const;
+  // Under libvirt 11, QEMU keeps its images open.
+  bool put_back() const;
   // Call it once QEMU has opened them, or never will. Returns false if it has got another file all
   // the same. The link of an image that has lost its path stays, and is logged.
   // The source removes any other link. So does the end where the guest goes on, lest the source be

@@ -186,8 +186,8 @@ void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
   slices_.emplace(qemu.pid());
   job_->prepare_anchor(qemu);
   proto::DomainAnswer answer;
-  answer.set_cookie(job_->cookie());
   try {
+    recorder_ = ArrivalNote(notes_).record_events(uri_, uuid_, qemu);
     records_ = std::make_unique<QemuRecords>(memory.large_blocks());
     disks_.emplace(uri_, uuid_, qemu, offer_, allowed_);
     disks_->add_to(answer);
@@ -223,15 +223,17 @@ void Incoming::load_device_state(std::string_view state) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<DestinationJob> job = job_;
   lock.unlock();
-  if (!job || !qemu_ || std::exchange(performed_cookie_, std::move(cookie)))
+  if (!job || !qemu_ || std::exchange(finish_cookie_, std::move(cookie)))
     throw Error(Error::kConflict, "this instance no longer waits for its device state");
   if (!parsed.was_running()) variables::receive(notes_, parsed.variables());
   variables::write_copy(notes_, parsed.newer_variables());
   Hold(notes_).begin(parsed.was_running());
   watch_loading(mark_of(uuid_), name_);
-  std::string stream = memory_->whole_stream(parsed);
-  const SmallBlocks sent =
-      StreamFilter::small_blocks_in(stream, memory_->large_blocks().pages() * kPageSize);
+  const SmallBlocks sent = memory_->small_blocks_of(parsed);
+  std::string stream =
+      make_stream(parsed.machine(), {parsed.large_blocks().begin(), parsed.large_blocks().end()},
+                  sent, parsed.devices(), records_->write_small_blocks(sent));
+  ArrivalNote(notes_).write_clock(clock_in(parsed.devices()));
   variables::receive_if_lacking(notes_, offer_, sent);
   const std::string blank_tpm = tpm_.empty() ? "" : version_of_tpm(tpm_);
   try {
@@ -258,19 +260,25 @@ void Incoming::load_device_state(std::string_view state) {
 void Incoming::finish() {
   variables::install(notes_);  // after Finish others could resume it, and it would write newer ones
   const auto job = take_job();
-  if (!job || !qemu_ || !performed_cookie_)
+  if (!job || !qemu_ || !finish_cookie_)
     throw Error(Error::kConflict, "it has not loaded its state");
-  // Once the note has changed, nothing shows that the guest never ran. So libvirtd must not keep
-  // the domain waiting then, and this daemon's death must not end it.
+  // Once the note has changed, only the recorder can show that the guest never ran. So libvirtd
+  // must not keep the domain waiting then, and this daemon's death must not end it.
   job->get_ready_to_finish(*qemu_);
-  ArrivalNote(notes_).write_resumable(*qemu_);
+  ArrivalNote(notes_).keep_next_status(name_);
+  ArrivalNote(notes_).write_resumable();
   try {
-    job->finish(*performed_cookie_);
+    job->finish(*finish_cookie_);
   } catch (const Error& error) {
     note_refusal(mark_of(uuid_), error);
     throw;
   }
   JobAnchor::end(uuid_);  // or the resume would take it for an earlier daemon's, and ask libvirtd
+}
+
+void Incoming::note_resumed() {
+  slices_.reset();
+  recorder_.reset();
 }
 
 bool Incoming::cancel() {

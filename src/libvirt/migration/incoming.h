@@ -29,7 +29,7 @@ class Incoming final : public guest::Arrival {
   std::string answer() override { return answer_; }
   void expect_pause() override;
   void load_device_state(std::string_view state) override;
-  void end_short_slices() { slices_.reset(); }
+  void note_resumed();  // or left suspended for good
 
   void finish();  // makes it an ordinary paused domain
 
@@ -63,11 +63,12 @@ class Incoming final : public guest::Arrival {
   Path tpm_;
   bool expects_pause_ = false;
   std::optional<ShortSlices> slices_;
+  std::unique_ptr<EventRecorder> recorder_;
   std::optional<guest::Process> qemu_;
-  const DomainMemory* memory_ = nullptr;         // with the last
-  const ImageLinks* images_ = nullptr;           // likewise
-  std::unique_ptr<QemuRecords> records_;         // likewise
-  std::optional<std::string> performed_cookie_;  // once loading has begun
+  const DomainMemory* memory_ = nullptr;      // with the last
+  const ImageLinks* images_ = nullptr;        // likewise
+  std::unique_ptr<QemuRecords> records_;      // likewise
+  std::optional<std::string> finish_cookie_;  // once loading has begun
 };
 
 }  // namespace gangway::libvirt

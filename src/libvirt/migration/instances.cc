@@ -26,9 +26,10 @@ std::unique_ptr<Domain> take_up(const guest::Settings& settings,
   const Path notes = notes_of(directory);
   const guest::Process process = find_process(definition.libvirt());
   const std::string identity = read_file(fmt::format("/proc/{}/stat", process.pid()));
-  DomainMemory::set_annex_pages(notes / Domain::kAnnex, offered_annex_pages
-                                                            ? *offered_annex_pages
-                                                            : count_small_pages(process));
+  DomainMemory::set_annex_pages(notes / Domain::kAnnex,
+                                offered_annex_pages
+                                    ? *offered_annex_pages
+                                    : count_small_pages(guest::find_ram_blocks(process)));
   auto domain = std::make_unique<Domain>(settings, definition, directory, process);
   if (!domain->is_alive()) throw Error(Error::kNotFound, "{} has stopped", definition.name());
   if (const auto closed = ResumeLatch::find(process)) Hold(notes).begin(closed->was_running);

@@ -1,17 +1,15 @@
 #include "libvirt/migration/job_anchor.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <utility>
 
 #include "base/error.h"
-#include "libvirt/connection/spare_threads.h"
+#include "libvirt/migration/lasting_shell.h"
 #include "libvirt/migration/notes.h"
 
 namespace gangway::libvirt {
@@ -31,33 +29,16 @@ bool tell_to_end(const File& fifo) {
   return fifo && ::write(fifo.descriptor(), lines.data(), lines.size()) > 0;
 }
 
-// The shell has both ends of the FIFO, so it reads no end of file when this daemon dies. From
-// `socket` it reads only one line. A descriptor that waits behind that line stays open.
-pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {
-  constexpr int kSocket = STDERR_FILENO + 1;
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, fifo.descriptor(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, socket, kSocket);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kSocket + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  const std::string script =
-      fmt::format("read -r <&3 && until read -r -t 1 || [ ! -d /proc/{} ]; do :; done", qemu);
-  const char* words[] = {"/bin/bash",      "--norc",     "-c",   script.c_str(),
-                         "gangway-anchor", uuid.c_str(), nullptr};
-  char* no_environment[] = {nullptr};
-  pid_t child = 0;
-  const int code = ::posix_spawn(&child, words[0], &actions, &attributes, const_cast<char**>(words),
-                                 no_environment);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  errno = code;
-  if (code != 0) throw system_error("starting the anchor of its job");
-  return child;
+// The shell has both ends of the FIFO, so it reads no end of file when this daemon dies. From its
+// lifeline it reads only two lines: to forget the command, and to hold the job. A descriptor that
+// waits behind those stays open.
+File start(const std::string& uuid, const File& fifo, pid_t qemu, std::vector<std::string> words) {
+  const std::string script = fmt::format(
+      R"(read -r <&3 || {{ [ $# -gt 1 ] && exec -a "$2" /proc/self/fd/4 "${{@:3}}" </dev/null; }}; )"
+      "read -r <&3 && until read -r -t 1 || [ ! -d /proc/{} ]; do :; done",
+      qemu);
+  words.insert(words.begin(), {"gangway-anchor", uuid});
+  return start_lasting_shell(script, words, fifo.descriptor());
 }
 
 bool send_descriptor(const File& socket, int descriptor) {
@@ -76,22 +57,18 @@ bool send_descriptor(const File& socket, int descriptor) {
 
 }  // namespace
 
-JobAnchor::JobAnchor(std::string uuid, pid_t qemu) : uuid_(std::move(uuid)) {
+JobAnchor::JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command)
+    : uuid_(std::move(uuid)) {
   const Path path = unused_fifo_of(uuid_);
   ::unlink(path.c_str());
   if (::mkfifo(path.c_str(), 0600) != 0) throw system_error("making " + path.string());
   fifo_ = File::open(path, O_RDWR);
-  int ends[2];
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
-    throw system_error("starting the anchor of its job");
-  lifeline_ = File(ends[0]);
-  start_on_spare_thread([child = start(uuid_, fifo_, File(ends[1]).descriptor(), qemu)] {
-    while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
-  });
+  lifeline_ = start(uuid_, fifo_, qemu, command);
 }
 
 // The path of one that has held a job may be a later anchor's by now, so it stays until end().
 JobAnchor::~JobAnchor() {
+  forget_command();
   if (can_hold()) ::unlink(unused_fifo_of(uuid_).c_str());
   tell_to_end(fifo_);
 }
@@ -102,7 +79,13 @@ bool JobAnchor::can_hold() const {
          ::stat(unused_fifo_of(uuid_).c_str(), &named) == 0 && own.st_ino == named.st_ino;
 }
 
+// It fails only if the anchor has ended.
+void JobAnchor::forget_command() {
+  if (!std::exchange(has_forgotten_, true)) ::send(lifeline_.descriptor(), "\n", 1, MSG_NOSIGNAL);
+}
+
 void JobAnchor::hold(int socket) {
+  forget_command();
   const File lifeline = std::exchange(lifeline_, File());
   tell_to_end(open_for_writing(uuid_));
   if (::rename(unused_fifo_of(uuid_).c_str(), fifo_of(uuid_).c_str()) != 0 ||

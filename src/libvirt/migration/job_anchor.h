@@ -1,24 +1,28 @@
 #pragma once
 
+#include <vector>
+
 #include "base/file.h"
 
 namespace gangway::libvirt {
 
 // A process that keeps a domain's job if this daemon dies. libvirt ends a job when the socket of
-// its connection closes, so the anchor keeps that socket open, and does nothing else. It cannot
+// its connection closes, so the anchor keeps that socket open. It cannot
 // keep a job that this daemon ends, nor one whose libvirtd ends.
 //
 // It is a shell that waits for a line from a FIFO, which is named by the domain's UUID. So any
 // later daemon finds it, without run_dir. It also ends within a second of QEMU, since the job would
-// keep everybody from the stopped domain too. Any thread may call, and no call waits.
+// keep everybody from the stopped domain too. One thread at a time may call, and no call waits.
 class JobAnchor {
  public:
-  // Starts the process, which is too slow for a pause. Until hold(), it ends with this daemon.
-  JobAnchor(std::string uuid, pid_t qemu);
+  // Starts the process, which is too slow for a pause. Until hold(), it ends with this daemon. It
+  // then runs this daemon's program with the words of `command`, if there are any.
+  JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command = {});
   JobAnchor(const JobAnchor&) = delete;
   ~JobAnchor();
 
-  // Once. It replaces any other anchor of that domain, or throws.
+  void forget_command();
+  // Once. It forgets the command, and replaces any other anchor of that domain, or throws.
   void hold(int socket);
   bool can_hold() const;
 
@@ -30,6 +34,7 @@ class JobAnchor {
   const std::string uuid_;
   File fifo_;
   File lifeline_;  // until hold()
+  bool has_forgotten_ = false;
 };
 
 }  // namespace gangway::libvirt

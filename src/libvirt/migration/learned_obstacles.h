@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "guest/process/process.h"
+#include "base/units.h"
 
 namespace gangway::libvirt {
 
@@ -11,23 +11,15 @@ namespace gangway::libvirt {
 // would cost the guest a pause. Any thread may call.
 class LearnedObstacles {
  public:
-  explicit LearnedObstacles(guest::Process qemu) : qemu_(std::move(qemu)) {}
-
-  // These two return the error for the move that has found it out.
-  Error note(std::string reason);
-  Error note_saved_while_suspended();
+  Error note(std::string reason);  // returns the error for the move that has found it out
   void note_if_lasting(const Error& error);
 
-  // Each is empty if there is none. The second ends once the guest has run.
-  std::string recent();
-  std::string while_suspended();
+  std::string recent();  // empty if there is none
 
  private:
-  const guest::Process qemu_;
   std::mutex mutex_;  // for the rest
   std::string recent_;
   Time stands_until_;
-  std::optional<uint64_t> saved_at_turn_;  // as count_processor_turns() was then
 };
 
 }  // namespace gangway::libvirt

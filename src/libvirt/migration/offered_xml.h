@@ -5,7 +5,6 @@
 
 namespace gangway::libvirt {
 
-std::string hardware_of(std::string xml);      // all that must not change during a move
-bool has_small_state(const std::string& xml);  // as for StateSaver::read_ahead()
+std::string hardware_of(std::string xml);  // all that must not change during a move
 
 }  // namespace gangway::libvirt

@@ -12,6 +12,7 @@ constexpr char kOwners[] = "domain/devices/disk|domain/os";  // the second has t
 constexpr char kLabelled[] =
     "(domain/devices/disk[not(readonly or shareable)]|domain/os/nvram)"
     "[source[@file or @volume]/seclabel[@model='dac'][@relabel='no']]";
+constexpr char kRequest[] = "domain/metadata/*[namespace-uri()='urn:gangway:old-labels']";
 constexpr char kLabels[] = ".//source/seclabel[@model='dac']";
 
 // A definition need not name the file of its <nvram>.
@@ -21,9 +22,9 @@ std::string place_of(const pugi::xpath_node& owner) {
       .evaluate_string(owner);
 }
 
-bool is_defined_without_labels(const pugi::xpath_node& owner, pugi::xml_node definition) {
+bool is_defined_with_labels(const pugi::xpath_node& owner, pugi::xml_node definition) {
   return std::ranges::any_of(definition.select_nodes(kOwners), [&](const pugi::xpath_node& each) {
-    return place_of(each) == place_of(owner) && !each.node().select_node(kLabels);
+    return place_of(each) == place_of(owner) && each.node().select_node(kLabels);
   });
 }
 
@@ -36,18 +37,21 @@ void remove_labels(pugi::xml_node within) {
 
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml) {
-  if (!parse_xml(xml).select_node(kLabelled)) return xml;
+  if (!parse_xml(xml).select_node(kRequest)) return xml;
   const auto work = [uuid, xml](virConnectPtr to) {
     const DomainHandle domain = get_domain(to, uuid);
-    if (check(virDomainIsPersistent(domain.get())) == 0) return xml;
-    const pugi::xml_document definition = parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE));
+    const pugi::xml_document definition = check(virDomainIsPersistent(domain.get())) != 0
+                                              ? parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE))
+                                              : pugi::xml_document();
     const pugi::xml_document live = parse_xml(xml_of(domain));
     const pugi::xml_document document = parse_xml(xml);
     for (const pugi::xpath_node& owner : document.select_nodes(kLabelled)) {
-      if (is_defined_without_labels(owner, definition) &&
+      if (!is_defined_with_labels(owner, definition) &&
           !belongs_to_another_user(to, live.child("domain"), owner.node().child("source")))
         remove_labels(owner.node());
     }
+    const pugi::xpath_node request = document.select_node(kRequest);
+    request.parent().remove_child(request.node());
     return print_xml(document.child("domain"));
   };
   return Connection::shared(uri).call("reading its definition", uuid, work);

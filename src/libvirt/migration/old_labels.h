@@ -1,7 +1,7 @@
 // Removes the labels that earlier releases gave to each domain that they moved.
 //
 // Those put <seclabel model='dac' relabel='no'/> on its files, and libvirt cannot take a label from
-// a domain that runs. So the next move leaves them out.
+// a domain that runs. So a move can leave them out.
 #pragma once
 
 #include <string>
@@ -11,9 +11,9 @@ namespace gangway::libvirt {
 // For the XML that Nova has made for a destination. Nova itself writes no such label.
 std::string novas_without_old_labels(const std::string& xml);
 
-// For an XML of that running domain. A label may be the administrator's. So it stays unless the
-// domain's definition has the same file without one, and that belongs to QEMU's user anyway. It
-// blocks, and throws Error.
+// For an XML of that running domain. Nothing tells such a label from an administrator's, so this
+// removes them only if the domain's metadata asks for that, and then removes that request too. A
+// label stays if the definition has it, or if its file is not QEMU's. It blocks, and throws Error.
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml);
 

@@ -10,6 +10,8 @@
 #include <thread>
 
 #include "libvirt/connection/spare_threads.h"
+#include "libvirt/qemu/kvm_clock.h"
+#include "libvirt/qemu/monitor.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -19,8 +21,6 @@ using Begin = char*(virDomainPtr, virTypedParameterPtr, int, char** cookie_out, 
                     unsigned flags);
 using PrepareTunnel = int(virConnectPtr, virStreamPtr, virTypedParameterPtr, int,
                           const char* cookie, int, char** cookie_out, int*, unsigned flags);
-using Perform = int(virDomainPtr, const char* peer, virTypedParameterPtr, int, const char* cookie,
-                    int, char** cookie_out, int*, unsigned flags);
 using Finish = virDomainPtr(virConnectPtr, virTypedParameterPtr, int, const char* cookie, int,
                             char** cookie_out, int*, unsigned flags, int cancelled);
 using Confirm = int(virDomainPtr, virTypedParameterPtr, int, const char* cookie, int,
@@ -39,8 +39,6 @@ constexpr unsigned kDestinationFlags =
     VIR_MIGRATE_LIVE | VIR_MIGRATE_TUNNELLED | VIR_MIGRATE_PAUSED;
 
 constexpr Duration kPrepareTimeout = 50s;  // libvirt may probe QEMU first
-constexpr Duration kForEver = std::chrono::years(1);
-constexpr uint64_t kAmpleMibPerSecond = 1 << 20;  // in place of a limit that the domain may have
 
 // The library exports the phases under a symbol version that changes with each release, so a
 // program that was linked against them would run with one release only.
@@ -140,8 +138,9 @@ Error why_not_begun(const DomainHandle& domain) {
 
 // Without a socket, it only starts the anchor.
 void try_to_anchor(std::optional<JobAnchor>& anchor, const std::string& uuid,
-                   std::optional<int> socket, const guest::Process& qemu) try {
-  if (!anchor || !anchor->can_hold()) anchor.emplace(uuid, qemu.pid());
+                   std::optional<int> socket, const guest::Process& qemu,
+                   const std::vector<std::string>& if_daemon_dies = {}) try {
+  if (!anchor || !anchor->can_hold()) anchor.emplace(uuid, qemu.pid(), if_daemon_dies);
   if (socket) anchor->hold(*socket);
 } catch (const std::runtime_error& error) {
   anchor.reset();
@@ -166,22 +165,6 @@ SourceJob::SourceJob(const std::string& uri, std::string uuid, For purpose)
             return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
           })) {}
 
-std::string SourceJob::perform(const std::string& socket_path, std::string prepared_cookie) {
-  return connection_.call(
-      "saving its state", uuid_, kForEver,
-      [domain = begun_.domain, uri = "unix://" + socket_path,
-       prepared = std::move(prepared_cookie)](virConnectPtr) {
-        virTypedParameter parameters[] = {
-            parameter(VIR_MIGRATE_PARAM_URI, uri),
-            {VIR_MIGRATE_PARAM_BANDWIDTH, VIR_TYPED_PARAM_ULLONG, {.ul = kAmpleMibPerSecond}}};
-        CookieOut cookie;
-        check(phase<Perform>("virDomainMigratePerform3Params")(
-            domain.get(), nullptr, parameters, std::size(parameters), prepared.data(),
-            prepared.size(), &cookie.data, &cookie.size, kSourceFlags));
-        return cookie.text();
-      });
-}
-
 auto SourceJob::call(std::string_view doing, auto work) {
   return connection_.call(
       doing, uuid_, [domain = begun_.domain, work](virConnectPtr) { return work(domain.get()); });
@@ -192,8 +175,21 @@ std::string SourceJob::with_domain(std::string_view doing,
   return call(doing, work);
 }
 
-void SourceJob::prepare_anchor(const guest::Process& qemu) {
-  try_to_anchor(anchor_, uuid_, std::nullopt, qemu);
+nlohmann::json SourceJob::ask(std::string_view doing, std::string command, nlohmann::json arguments,
+                              Duration timeout) {
+  return connection_.call(
+      doing, uuid_, timeout,
+      [domain = begun_.domain, command = std::move(command), arguments = std::move(arguments)](
+          virConnectPtr) { return order_qemu(domain.get(), command, arguments); });
+}
+
+void SourceJob::prepare_anchor(const guest::Process& qemu,
+                               const std::vector<std::string>& if_daemon_dies) {
+  try_to_anchor(anchor_, uuid_, std::nullopt, qemu, if_daemon_dies);
+}
+
+void SourceJob::forget_left_pause() {
+  if (anchor_) anchor_->forget_command();
 }
 
 void SourceJob::outlast_daemon(const guest::Process& qemu) {
@@ -204,37 +200,20 @@ bool SourceJob::is_running() {
   return call("asking for its state", state_of).state == VIR_DOMAIN_RUNNING;
 }
 
-void SourceJob::set_downtime_limit(Duration limit) {
-  call("limiting its pause", [limit](virDomainPtr domain) {
-    check(virDomainMigrateSetMaxDowntime(domain, limit / 1ms, 0));
-  });
+bool SourceJob::save_could_lose_clock() {
+  return !is_running() && !call("asking whether it has run", kvm_has_run);
 }
 
 void SourceJob::resume() {
   call("resuming it", [](virDomainPtr domain) { check(virDomainResume(domain)); });
 }
 
-void SourceJob::abort() {
-  call("aborting its migration", [](virDomainPtr domain) { check(virDomainAbortJob(domain)); });
-}
-
-void SourceJob::await_qemu() {
-  call("waiting for its QEMU", [](virDomainPtr domain) {
-    virDomainBlockStatsStruct unused;
-    virDomainBlockStats(domain, "", &unused, sizeof unused);
-  });
-}
-
 void SourceJob::suspend() {
-  if (is_running()) has_suspended_ = true;
-  suspend_again();
-}
-
-void SourceJob::suspend_again() {
   call("pausing it", [](virDomainPtr domain) { check(virDomainSuspend(domain)); });
 }
 
 void SourceJob::cancel() { confirm("cancelling its migration", true); }
+void SourceJob::end() { confirm("ending its migration job", true, VIR_MIGRATE_OFFLINE); }
 void SourceJob::stop_domain(bool undefine) {
   confirm("stopping its copy here", false, undefine ? VIR_MIGRATE_UNDEFINE_SOURCE : 0);
 }
@@ -265,7 +244,6 @@ DestinationJob::DestinationJob(const std::string& uri, std::string uuid, std::st
             check(phase<PrepareTunnel>("virDomainMigratePrepareTunnel3Params")(
                 to, prepared.stream.get(), &definition, 1, begun.data(), begun.size(), &cookie.data,
                 &cookie.size, kDestinationFlags));
-            prepared.cookie = cookie.text();
             return prepared;
           })) {}
 
@@ -283,13 +261,12 @@ void DestinationJob::load(std::string stream, const guest::Process& qemu) {
       });
 }
 
-void DestinationJob::finish(std::string performed_cookie) {
-  connection_.call(
-      "ending its migration", uuid_,
-      [prepared = prepared_, name = name_, cookie = std::move(performed_cookie)](virConnectPtr) {
-        const DomainHandle domain(
-            check(call_finish(prepared.connection.get(), name, cookie, /*cancelled=*/false)));
-      });
+void DestinationJob::finish(std::string cookie) {
+  connection_.call("ending its migration", uuid_,
+                   [prepared = prepared_, name = name_, cookie = std::move(cookie)](virConnectPtr) {
+                     const DomainHandle domain(check(call_finish(prepared.connection.get(), name,
+                                                                 cookie, /*cancelled=*/false)));
+                   });
 }
 
 void DestinationJob::prepare_anchor(const guest::Process& qemu) {

@@ -2,11 +2,12 @@
 //
 // The public API runs them all in one call, which resumes the source after any error, even if the
 // destination has started. journal/libvirt-phases.md says why the phases are found by name.
+// Perform is never called, since it would make QEMU write all of the guest's memory.
 //
 // Any thread may call. Every call blocks for a bounded time, and throws Error.
 #pragma once
 
-#include <atomic>
+#include <nlohmann/json.hpp>
 
 #include "guest/process/process.h"
 #include "libvirt/connection/connection.h"
@@ -19,7 +20,7 @@ namespace gangway::libvirt {
 class SourceJob {
  public:
   // libvirt begins no real migration of a domain whose ResumeLatch is closed. A job that is only to
-  // keep others out, or to stop the domain, can always begin. It has no use for perform().
+  // keep others out, or to stop the domain, can always begin.
   // kInheriting begins none. It stands for the job of an earlier daemon's JobAnchor.
   enum class For { kMigrating, kKeeping, kInheriting };
   SourceJob(const std::string& uri, std::string uuid, For purpose = For::kMigrating);  // Begin
@@ -28,31 +29,30 @@ class SourceJob {
   const std::string& xml() const { return begun_.xml; }
   const std::string& cookie() const { return begun_.cookie; }
 
-  // Makes QEMU write its stream to the Unix socket at this path, and returns the cookie for Finish.
-  // It waits for as long as the stream does. If it fails, the job has ended and libvirt has resumed
-  // the domain. If it returns, the domain stays paused whatever dies.
-  std::string perform(const std::string& socket_path, std::string prepared_cookie);
-  // These may overlap perform(). The first and the third may follow the end of the job.
+  bool save_could_lose_clock();  // see qemu/kvm_clock.h
   bool is_running();
-  void set_downtime_limit(Duration limit);
   void suspend();
-  void suspend_again();  // for its owner, after the end of the job
-  void resume();         // only after the end of the job
-  void abort();          // makes perform() fail
-  void await_qemu();     // until its main thread answers, or refuses to
-  bool has_suspended() const { return has_suspended_; }  // a guest that was running
+  void resume();  // only after the end of the job
 
   // Gives the job a JobAnchor, for as long as this object lasts. It only warns if it cannot.
   void outlast_daemon(const guest::Process& qemu);
-  void prepare_anchor(const guest::Process& qemu);  // makes that faster
+  // Makes that faster. The anchor runs `if_daemon_dies` until that, or until forget_left_pause().
+  void prepare_anchor(const guest::Process& qemu, const std::vector<std::string>& if_daemon_dies);
+  void forget_left_pause();
 
+  // Gives QEMU's monitor a command, and returns its answer. It throws if QEMU refuses it.
+  nlohmann::json ask(std::string_view doing, std::string command,
+                     nlohmann::json arguments = nlohmann::json::object(),
+                     Duration timeout = Connection::kTimeout);
   // Any other call about the domain, on this job's connection. `work` is as in Connection::call().
   std::string with_domain(std::string_view doing,
                           const std::function<std::string(virDomainPtr)>& work);
 
-  // Each ends the job, by Confirm. The first resumes the domain if it was running. The second stops
-  // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.
+  // Each ends the job, by Confirm. The first resumes the domain if it was running at Begin, whoever
+  // has paused it since. The second leaves it as it is. The third stops it as one that has
+  // migrated, so libvirt leaves the owners and labels of its shared disks alone.
   void cancel();
+  void end();
   void stop_domain(bool undefine);
   void undefine_shut_off();  // ends the kKeeping job of a domain that is shut off
 
@@ -71,7 +71,6 @@ class SourceJob {
   const Begun begun_;
   const int socket_ = connection_.socket();  // of `begun_.domain`
   std::optional<JobAnchor> anchor_;
-  std::atomic<bool> has_suspended_ = false;
 };
 
 // The job of a domain that is arriving. Until finish() has returned, libvirt destroys the domain if
@@ -82,13 +81,11 @@ class DestinationJob {
   DestinationJob(const std::string& uri, std::string uuid, std::string name, std::string xml,
                  std::string begun_cookie);
 
-  const std::string& cookie() const { return prepared_.cookie; }
-
   // Sends the stream, and waits until `qemu` has loaded it. The domain's disks stay inactive.
   void load(std::string stream, const guest::Process& qemu);
   // Ends the job. The domain stays paused, but newer releases of libvirt open its disks for
   // writing.
-  void finish(std::string performed_cookie);
+  void finish(std::string cookie);
   // For just before that. It waits until libvirtd answers, and gives the job a JobAnchor.
   void get_ready_to_finish(const guest::Process& qemu);
   void prepare_anchor(const guest::Process& qemu);  // makes that faster
@@ -98,7 +95,6 @@ class DestinationJob {
   struct Prepared {
     std::shared_ptr<virConnect> connection;
     std::shared_ptr<virStream> stream;
-    std::string cookie;
   };
 
   Connection connection_;

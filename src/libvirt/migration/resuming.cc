@@ -34,21 +34,13 @@ void resume_if_paused(const DomainHandle& domain) {
   }
 }
 
-// libvirt resumes the domain as it ends the job of a connection that has gone, which may be late.
-void suspend_after_job(const std::string& name, const DomainHandle& domain) {
-  check(virDomainSuspend(domain.get()));  // this waits for a libvirtd that is starting
-  for (const Time deadline = now() + 5s; has_lasting_job(name) && now() < deadline;)
-    std::this_thread::sleep_for(20ms);
-  check(virDomainSuspend(domain.get()));
-}
-
 // These are QEMU's own delays, with twice its rounds, so that they outlast a destination's.
 void announce(const DomainHandle& domain) {
   ask_qemu(domain.get(), "announce-self",
            {{"initial", 50}, {"max", 550}, {"rounds", 10}, {"step", 100}});
 }
 
-// libvirt lets the guest run on when a source's daemon dies, and a user may then suspend it. A
+// The anchor lets the guest run on when a source's daemon dies, and a user may then suspend it. A
 // migration's pause has another reason, unless a later libvirtd has found the domain paused.
 bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at) {
   const auto [state, reason] = state_of(domain.get());

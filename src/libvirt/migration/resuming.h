@@ -1,4 +1,4 @@
-// Resumes and suspends a domain whose state others may be changing too. These are for the work of a
+// Resumes a domain whose state others may be changing too. These are for the work of a
 // Connection's call.
 #pragma once
 
@@ -11,7 +11,6 @@ namespace gangway::libvirt {
 // For a domain that has never run. Returns a reason only if it certainly still has not.
 std::string resume_or_tell_why_not(const DomainHandle& domain);
 void resume_if_paused(const DomainHandle& domain);
-void suspend_after_job(const std::string& name, const DomainHandle& domain);
 // Makes the switches learn that its MAC addresses are on this host.
 void announce(const DomainHandle& domain);
 // Whether its user has, after Gangway had paused it at that time.

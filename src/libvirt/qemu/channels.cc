@@ -34,12 +34,6 @@ bool is_saved_buffer(std::string_view bytes) {
 
 }  // namespace
 
-bool has_channels(std::string_view xml) {
-  return !!parse_xml(xml).select_node(
-      "domain/devices/*[self::channel or self::redirdev or self::smartcard or "
-      "self::controller[@type='virtio-serial']]|domain/*[local-name()='commandline']");
-}
-
 // Sections have no lengths, so this searches from the first device of that kind. A socket with no
 // client takes nothing, so its channel arrives as it was.
 bool would_empty_a_channel(std::string_view xml, std::string_view stream) {

@@ -4,11 +4,8 @@
 
 namespace gangway::libvirt {
 
-// Whether the domain has a device that a program of its host can drive while the guest is paused.
-bool has_channels(std::string_view xml);
-
 // Whether a virtio channel holds a buffer that its reader has not taken, in a domain with a channel
-// that a new QEMU would empty. `stream` is StreamFilter::result().
+// that a new QEMU would empty. `stream` is what DeviceSave has saved.
 //
 // QEMU empties such a channel as it loads it, which changes the guest's memory and aborts the move.
 // But QEMU 7.2 often tries too early, under `virsh migrate` too: it then writes nothing, and the

@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kLeastAnnexPages = 1024;  // which 0.2.0 gave every instance, without a note
 
+enum PageCode : uint8_t { kZero, kOther, kFirstOfAnnex };  // in DomainState.SmallBlock.pages
+
 Path note_of_size(const Path& annex) { return annex.string() + "-pages"; }
 
 size_t read_annex_pages(const Path& annex) {
@@ -70,43 +72,57 @@ Buffer DomainMemory::read_annex() const {
   return annex.slice(0, annex_.read_at(0, annex.span()));
 }
 
-size_t DomainMemory::refer_to_annex(proto::DomainState& state,
-                                    std::span<const size_t> offsets) const {
+size_t DomainMemory::add_small_blocks(const SmallBlocks& blocks, proto::DomainState& state) const {
   const Buffer annex = read_annex();
-  absl::flat_hash_map<std::string_view, uint32_t> numbers;
+  const std::string zeros(kPageSize, 0);
+  absl::flat_hash_map<std::string_view, uint32_t> codes{{zeros, kZero}};
   for (uint32_t i = 0; i < annex.size() / kPageSize; ++i)
-    numbers.emplace(as_text(page::page_at(annex.span(), i)), i);
-  const std::string_view stream = state.stream();
-  std::string rest;
-  size_t done = 0;
-  for (const size_t offset : offsets) {
-    const auto found = numbers.find(stream.substr(offset, kPageSize));
-    if (found == numbers.end()) continue;
-    rest += stream.substr(done, offset - done);
-    done = offset + kPageSize;
-    proto::DomainState::Reference& reference = *state.add_references();
-    reference.set_offset(rest.size());
-    reference.set_page(found->second);
+    codes.emplace(as_text(page::page_at(annex.span(), i)), kFirstOfAnnex + i);
+  size_t others = 0;
+  for (const auto& [name, content] : blocks) {
+    proto::DomainState::SmallBlock& block = *state.add_small_blocks();
+    block.set_name(name);
+    for (size_t at = 0; at < content.size(); at += kPageSize) {
+      const std::string_view page = std::string_view(content).substr(at, kPageSize);
+      const auto found = codes.find(page);
+      block.add_pages(found != codes.end() ? found->second : uint32_t{kOther});
+      if (found == codes.end()) block.mutable_other_pages()->append(page);
+    }
+    others += block.other_pages().size() / kPageSize;
   }
-  state.mutable_stream()->replace(0, done, rest);  // in place, since the devices may be large
-  return offsets.size() - state.references_size();
+  return others;
 }
 
-std::string DomainMemory::whole_stream(const proto::DomainState& state) const {
+SmallBlocks DomainMemory::small_blocks_of(const proto::DomainState& state) const {
+  const auto expect = [](bool is_right) {
+    if (!is_right) throw Error(Error::kCorrupt, "the firmware in its device state is garbled");
+  };
   const Buffer annex = read_annex();
-  const std::string_view rest = state.stream();
-  std::string stream;
-  size_t done = 0;
-  for (const proto::DomainState::Reference& reference : state.references()) {
-    if (reference.offset() < done || reference.offset() > rest.size() ||
-        reference.page() >= annex.size() / kPageSize || stream.size() - done > kMaxSmallBlocksBytes)
-      throw Error(Error::kCorrupt, "the device state's references to its firmware are garbled");
-    stream += rest.substr(done, reference.offset() - done);
-    stream += as_text(page::page_at(annex.span(), reference.page()));
-    done = reference.offset();
+  SmallBlocks blocks;
+  uint64_t total = 0;
+  for (const proto::DomainState::SmallBlock& block : state.small_blocks()) {
+    const uint64_t bytes = uint64_t{kPageSize} * block.pages_size();
+    total += bytes;
+    expect(bytes > 0 && bytes <= kMaxSmallBlockBytes && total <= kMaxSmallBlocksBytes &&
+           !blocks.contains(block.name()));
+    std::string& content = blocks[block.name()];
+    content.reserve(bytes);
+    std::string_view others = block.other_pages();
+    for (const uint32_t code : block.pages()) {
+      if (code == kZero) {
+        content.append(kPageSize, 0);
+      } else if (code == kOther) {
+        expect(others.size() >= kPageSize);
+        content += others.substr(0, kPageSize);
+        others.remove_prefix(kPageSize);
+      } else {
+        expect(code - kFirstOfAnnex < annex.size() / kPageSize);
+        content += as_text(page::page_at(annex.span(), code - kFirstOfAnnex));
+      }
+    }
+    expect(others.empty());
   }
-  stream += rest.substr(done);
-  return stream;
+  return blocks;
 }
 
 size_t DomainMemory::count_leading_large(std::span<const PageNumber> pages) const {
@@ -154,6 +170,12 @@ std::vector<guest::Residence> DomainMemory::residence(std::span<const PageNumber
     }
   }
   return found;
+}
+
+PageNumber DomainMemory::end_of_hole(guest::PageRange range) const {
+  if (range.begin < first_)
+    range.begin = large_.end_of_hole({range.begin, std::min(range.end, first_)});
+  return range.begin < first_ ? range.begin : Memory::end_of_hole(range);
 }
 
 bool DomainMemory::populate(guest::PageRange range) {

@@ -27,18 +27,20 @@ class DomainMemory final : public guest::Memory {
   // At the source, as a move begins and in its pause. Each distinct page gets one place, and keeps
   // it while a block has that page.
   void fill_annex(const SmallBlocks& blocks);
-  // Takes those pages out of a state's stream that the annex has. `offsets` says where the stream
-  // has pages, in order. Returns how many of them are left in it.
-  size_t refer_to_annex(proto::DomainState& state, std::span<const size_t> offsets) const;
-  // At the destination: the stream as it was before. It does not trust `state`.
-  std::string whole_stream(const proto::DomainState& state) const;
+  // Adds the blocks to a state, which only refers to the pages that the annex has. Returns how many
+  // others it has got that are not zero.
+  size_t add_small_blocks(const SmallBlocks& blocks, proto::DomainState& state) const;
+  // At the destination: those blocks. It does not trust `state`.
+  SmallBlocks small_blocks_of(const proto::DomainState& state) const;
 
   size_t pages() const override { return first_ + annex_pages(); }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   void write(std::span<const PageNumber> pages, Bytes from) override;
   std::vector<guest::Residence> residence(std::span<const PageNumber> pages) const override;
+  PageNumber end_of_hole(guest::PageRange range) const override;
   void look_at_mappings() const override { large_.look_at_mappings(); }
   bool populate(guest::PageRange range) override;
+  std::shared_ptr<void> join_numa_nodes() const override { return large_.join_numa_nodes(); }
 
   guest::Doubt start_tracking() override { return large_.start_tracking(); }
   void stop_tracking() override { large_.stop_tracking(); }

@@ -16,18 +16,16 @@ class QemuHeap {
   static constexpr size_t kPartBytes = kMiB;
 
   explicit QemuHeap(const guest::Process& qemu)
-      : pid_(qemu.pid()),
-        memory_(::open(fmt::format("/proc/{}/mem", pid_).c_str(), O_RDONLY | O_CLOEXEC)) {}
+      : qemu_(qemu),
+        memory_(::open(fmt::format("/proc/{}/mem", qemu.pid()).c_str(), O_RDONLY | O_CLOEXEC)) {}
 
   // Calls visit(address, bytes) for each part of the main thread's heap, with `more` of the next.
-  void visit_parts(size_t more, const auto& visit) const {
-    for (const auto& region :
-         guest::procfs::parse_maps(guest::procfs::read(pid_, "maps").value_or(""))) {
-      if (region.name != "[heap]") continue;
-      for (uint64_t begin = region.begin; begin < region.end; begin += kPartBytes)
-        visit(begin, text_at(begin, kPartBytes + more));
-    }
-  }
+  // It passes over parts that were never touched.
+  using Visitor = std::function<void(uint64_t, const std::string&)>;
+  void visit_parts(size_t more, const Visitor& visit) const;
+  // The same for any range, while `visit` returns true.
+  void visit_parts_of(uint64_t begin, uint64_t end, size_t more,
+                      const std::function<bool(uint64_t, const std::string&)>& visit) const;
 
   // What is not mapped is left out.
   std::string text_at(uint64_t address, size_t bytes) const {
@@ -38,6 +36,9 @@ class QemuHeap {
     return text;
   }
 
+  // Returns whether it has written all of `text`.
+  bool write_at(uint64_t address, std::string_view text) const;
+
   template <typename T>
   std::optional<T> value_at(uint64_t address) const {
     const std::string text = text_at(address, sizeof(T));
@@ -46,7 +47,7 @@ class QemuHeap {
   }
 
  private:
-  const pid_t pid_;
+  const guest::Process qemu_;
   const File memory_;
 };
 

@@ -5,10 +5,12 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "libvirt/qemu/monitor.h"
+
 namespace gangway::libvirt {
 namespace {
 
-constexpr unsigned long kFirstSafeQemu = 10'000'000;
+constexpr int kFirstSafeQemu = 10;
 
 std::string ask_qemu(const DomainHandle& domain, const std::string& command) {
   char* reply = nullptr;
@@ -16,10 +18,13 @@ std::string ask_qemu(const DomainHandle& domain, const std::string& command) {
   return take(reply);
 }
 
-bool is_at_risk(const DomainHandle& domain) {
-  unsigned long version = 0;
-  check(virConnectGetVersion(virDomainGetConnect(domain.get()), &version));
-  if (version >= kFirstSafeQemu || state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return false;
+// A domain keeps the QEMU that it was started with, whichever is installed now.
+bool is_old_qemu(const DomainHandle& domain) {
+  return order_qemu(domain.get(), "query-version")["qemu"]["major"] < kFirstSafeQemu;
+}
+
+bool may_have_inactive_disks(const DomainHandle& domain) {
+  if (state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return false;
   const pugi::xml_document xml = xml_without_waiting(domain);
   return !!xml.select_node("domain[devices/disk or os/nvram or os/loader[@type='pflash']]");
 }
@@ -29,7 +34,7 @@ bool is_at_risk(const DomainHandle& domain) {
 // A device has no permissions on its disk until that is active. The command is not stable, but the
 // releases that are asked no longer change.
 bool has_inactive_disks(const DomainHandle& domain) {
-  if (!is_at_risk(domain)) return false;
+  if (!may_have_inactive_disks(domain) || !is_old_qemu(domain)) return false;
   auto reply = nlohmann::json::parse(ask_qemu(domain, R"({"execute":"x-debug-query-block-graph"})"),
                                      nullptr, /*allow_exceptions=*/false);
   if (!reply.contains("return"))
@@ -39,11 +44,15 @@ bool has_inactive_disks(const DomainHandle& domain) {
   });
 }
 
-// Those releases have no command for it. But they activate a disk that is to be exported, before
+// Older releases have no command for it. But they activate a disk that is to be exported, before
 // they find that this export cannot be made. libvirt notes in the domain's log that its monitor was
 // used, so no other domain is touched.
 void activate_disks(const DomainHandle& domain) {
-  if (!is_at_risk(domain)) return;
+  if (!may_have_inactive_disks(domain)) return;
+  if (!is_old_qemu(domain)) {
+    order_qemu(domain.get(), "blockdev-set-active", {{"active", true}});
+    return;
+  }
   const std::string listed =
       ask_qemu(domain, R"({"execute":"query-named-block-nodes","arguments":{"flat":true}})");
   const std::regex node(R"re("node-name":"(libvirt-[-\w]{1,32})")re");
@@ -52,6 +61,10 @@ void activate_disks(const DomainHandle& domain) {
                      R"("bitmaps":["gangway-has-no-such-bitmap"],"node-name":")" +
                          found->str(1) + "\"}}");
   }
+}
+
+bool is_left_by_migration(virDomainPtr domain) {
+  return order_qemu(domain, "query-status").value("status", "") == "postmigrate";
 }
 
 }  // namespace gangway::libvirt

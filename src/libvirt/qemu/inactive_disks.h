@@ -10,5 +10,7 @@ namespace gangway::libvirt {
 void activate_disks(const DomainHandle& domain);
 // Whether it is such a QEMU, and has yet to take them up. It changes nothing.
 bool has_inactive_disks(const DomainHandle& domain);
+// Whether QEMU has saved the guest for a migration of others, and it has not run since.
+bool is_left_by_migration(virDomainPtr domain);
 
 }  // namespace gangway::libvirt

@@ -10,5 +10,8 @@ namespace gangway::libvirt {
 // It is for the work of a Connection's call.
 nlohmann::json ask_qemu(virDomainPtr domain, const std::string& command,
                         const nlohmann::json& arguments = nlohmann::json::object());
+// The same, but it throws Error with QEMU's reason if that refuses the command.
+nlohmann::json order_qemu(virDomainPtr domain, const std::string& command,
+                          const nlohmann::json& arguments = nlohmann::json::object());
 
 }  // namespace gangway::libvirt

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "guest/process/procfs.h"
+#include "libvirt/qemu/heap.h"
 #include "libvirt/qemu/ram_block_record.h"
 #include "libvirt/qemu/stream.h"
 
@@ -15,7 +16,6 @@ namespace {
 // Returns where the process's allocator may keep small objects, its main heap first.
 std::vector<guest::Block> find_heaps(const guest::Process& qemu,
                                      const std::vector<guest::Block>& ram) {
-  constexpr uint64_t kMaxHeapBytes = 512 * kMiB;
   std::vector<guest::Block> heaps;
   for (const auto& region :
        guest::procfs::parse_maps(guest::procfs::read(qemu.pid(), "maps").value_or(""))) {
@@ -23,34 +23,11 @@ std::vector<guest::Block> find_heaps(const guest::Process& qemu,
     const auto is_ram = [&](const guest::Block& block) {
       return heap.address - block.address < block.bytes;
     };
-    if (!region.writable || heap.bytes > kMaxHeapBytes || std::ranges::any_of(ram, is_ram))
-      continue;
+    if (!region.writable || std::ranges::any_of(ram, is_ram)) continue;
     if (region.name == "[heap]") heaps.insert(heaps.begin(), heap);
     if (region.name.empty()) heaps.push_back(heap);
   }
   return heaps;
-}
-
-// A heap may have shrunk or gone since it was listed. What it has lost reads as zeros.
-Buffer copy_of_heap(const guest::Process& qemu, const guest::Block& heap) {
-  const guest::ProcessMemory memory(qemu, {heap});
-  Buffer copy(heap.bytes);
-  const auto try_to_read = [&](guest::PageRange range) {
-    const MutableBytes into =
-        copy.span().subspan(range.begin * kPageSize, (range.end - range.begin) * kPageSize);
-    try {
-      memory.read(numbers_in(range), into);
-      return true;
-    } catch (const Error&) {
-      if (!qemu.is_alive()) throw;
-      std::ranges::fill(into, 0);
-      return false;
-    }
-  };
-  const auto pages = static_cast<PageNumber>(memory.pages());
-  if (try_to_read({0, pages})) return copy;
-  for (PageNumber page = 0; page < pages; ++page) try_to_read({page, page + 1});
-  return copy;
 }
 
 // Returns the names of these blocks, by address. The monitor would tell neither: libvirt keeps it
@@ -59,7 +36,7 @@ Buffer copy_of_heap(const guest::Process& qemu, const guest::Block& heap) {
 std::map<uint64_t, std::string> find_names(const guest::Process& qemu,
                                            const std::vector<guest::Block>& blocks) {
   std::map<uint64_t, std::set<std::string>> found;
-  search_heaps(qemu, blocks, [&](uint64_t, Bytes copy) {
+  search_heaps(qemu, blocks, Until::kEndOfHeap, [&](uint64_t, Bytes copy) {
     for (size_t at = 0; at + sizeof(QemuRamBlock) <= copy.size(); at += alignof(QemuRamBlock)) {
       const guest::Block seen{load<uint64_t>(copy.data() + at),
                               load<uint64_t>(copy.data() + at + offsetof(QemuRamBlock, max_bytes))};
@@ -84,15 +61,26 @@ std::map<uint64_t, std::string> find_names(const guest::Process& qemu,
 
 }  // namespace
 
-bool search_heaps(const guest::Process& qemu, const std::vector<guest::Block>& ram,
+bool search_heaps(const guest::Process& qemu, const std::vector<guest::Block>& ram, Until until,
                   const std::function<bool(uint64_t, Bytes)>& search) {
+  const QemuHeap memory(qemu);
   return std::ranges::any_of(find_heaps(qemu, ram), [&](const guest::Block& heap) {
-    return search(heap.address, copy_of_heap(qemu, heap).span());
+    bool is_done = false;
+    memory.visit_parts_of(heap.address, heap.address + heap.bytes, sizeof(QemuRamBlock),
+                          [&](uint64_t address, const std::string& part) {
+                            is_done = search(address, as_bytes(part));
+                            return !is_done || until == Until::kEndOfHeap;
+                          });
+    return is_done;
   });
 }
 
 std::vector<guest::Block> find_large_blocks(const guest::Process& qemu) {
-  std::vector<guest::Block> blocks = guest::find_ram_blocks(qemu);
+  return large_blocks_of(qemu, guest::find_ram_blocks(qemu));
+}
+
+std::vector<guest::Block> large_blocks_of(const guest::Process& qemu,
+                                          std::vector<guest::Block> blocks) {
   std::erase_if(blocks,
                 [](const guest::Block& block) { return block.bytes <= kMaxSmallBlockBytes; });
   if (blocks.empty()) throw Error(Error::kNotFound, "process {} has no RAM blocks", qemu.pid());
@@ -105,9 +93,9 @@ std::vector<guest::Block> find_large_blocks(const guest::Process& qemu) {
   return blocks;
 }
 
-size_t count_small_pages(const guest::Process& qemu) {
+size_t count_small_pages(const std::vector<guest::Block>& blocks) {
   size_t bytes = 0;
-  for (const guest::Block& block : guest::find_ram_blocks(qemu)) {
+  for (const guest::Block& block : blocks) {
     if (block.bytes <= kMaxSmallBlockBytes) bytes += block.bytes;
   }
   return std::min(bytes, kMaxSmallBlocksBytes) / kPageSize;

@@ -17,6 +17,14 @@ struct QemuSaver {
   uint64_t link_to_it;
   char padded_name[256];
   uint32_t instance;
+  uint32_t unused[5];
+  uint64_t handlers;  // 0 for an ordinary device, which is saved from a description
+  uint64_t description;
+  uint64_t device;
+
+  std::string_view name() const {
+    return {padded_name, ::strnlen(padded_name, sizeof padded_name)};
+  }
 };
 constexpr char kSaverOfRam[sizeof QemuSaver::padded_name] = "ram";
 
@@ -58,7 +66,7 @@ QemuRecords::QemuRecords(const guest::ProcessMemory& large_blocks) : heap_(large
     }
     return largest_block_ != 0 && saver_of_ram_ != 0;
   };
-  if (!search_heaps(large_blocks.process(), large_blocks.blocks(), search))
+  if (!search_heaps(large_blocks.process(), large_blocks.blocks(), Until::kFound, search))
     throw Error(Error::kFailed, "its QEMU's lists of RAM blocks and devices were not found");
 }
 
@@ -66,7 +74,7 @@ SmallBlocks QemuRecords::read_small_blocks() const {
   SmallBlocks blocks;
   uint64_t total = 0;
   for (const QemuRamBlock& block : list_from<QemuRamBlock>(largest_block_)) {
-    if (block.bytes > kMaxSmallBlockBytes || block.name().empty()) continue;
+    if (block.bytes > kMaxSmallBlockBytes || !block.migrates()) continue;
     total += block.bytes;
     if (total > kMaxSmallBlocksBytes) {
       throw Error(Error::kFailed, "its small RAM blocks have more than {}",
@@ -79,13 +87,52 @@ SmallBlocks QemuRecords::read_small_blocks() const {
   return blocks;
 }
 
+std::set<std::string> QemuRecords::write_small_blocks(const SmallBlocks& blocks) const {
+  std::set<std::string> written;
+  for (const QemuRamBlock& block : list_from<QemuRamBlock>(largest_block_)) {
+    const auto found = blocks.find(block.name());
+    if (block.migrates() && found != blocks.end() && found->second.size() == block.bytes &&
+        heap_.write_at(block.address, found->second)) {
+      written.insert(found->first);
+    }
+  }
+  return written;
+}
+
+LargeBlocks QemuRecords::list_large_blocks() const {
+  LargeBlocks blocks;
+  for (const QemuRamBlock& block : list_from<QemuRamBlock>(largest_block_)) {
+    if (block.bytes > kMaxSmallBlockBytes && block.migrates()) blocks[block.name()] = block.bytes;
+  }
+  return blocks;
+}
+
 std::vector<std::string> QemuRecords::devices() const {
   std::vector<std::string> names;
-  for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_)) {
-    const std::string_view name(saver.padded_name, sizeof saver.padded_name);
-    names.push_back(fmt::format("{} {}", name.substr(0, name.find('\0')), saver.instance));
-  }
+  for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_))
+    names.push_back(fmt::format("{} {}", saver.name(), saver.instance));
   return names;
+}
+
+std::optional<uint64_t> QemuRecords::find_device(std::string_view name) const {
+  for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_)) {
+    if (saver.name() == name) return saver.device;
+  }
+  return std::nullopt;
+}
+
+// Of those with handlers, "slirp" is saved all the same. The two of disks are idle unless libvirt
+// copies them.
+std::string QemuRecords::find_unsaved_device() const {
+  constexpr std::string_view kHarmless[] = {"ram", "slirp", "block", "dirty-bitmap"};
+  const std::vector<QemuSaver> savers = list_from<QemuSaver>(saver_of_ram_);
+  if (savers.front().handlers == 0)
+    throw Error(Error::kFailed, "its QEMU's list of devices has an unknown form");
+  for (const QemuSaver& saver : savers) {
+    if (saver.handlers != 0 && std::ranges::count(kHarmless, saver.name()) == 0)
+      return plain_ascii(std::string(saver.name()));
+  }
+  return "";
 }
 
 std::vector<std::string> differing_blocks(const SmallBlocks& wanted, const SmallBlocks& found) {

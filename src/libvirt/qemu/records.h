@@ -1,14 +1,15 @@
 #pragma once
 
+#include <set>
+
 #include "guest/process/process_memory.h"
 #include "libvirt/qemu/heap.h"
 #include "libvirt/qemu/stream.h"
 
 namespace gangway::libvirt {
 
-// Reads QEMU's own lists of its RAM blocks and of its devices, from outside. QEMU's stream and
-// events are no proof of either: its dirty log misses what devices write to their own blocks, and
-// it tells of an unplugged device only when it frees it, which a migration delays.
+// Reads QEMU's own lists of its RAM blocks and of its devices, from outside. Its monitor does not
+// answer while it saves, and its events tell of an unplugged device only when it frees that.
 //
 // Any thread may call. The calls block, and throw Error. Only the constructor is too slow for a
 // pause.
@@ -17,8 +18,16 @@ class QemuRecords {
   explicit QemuRecords(const guest::ProcessMemory& large_blocks);
 
   SmallBlocks read_small_blocks() const;  // all that migrate
+  LargeBlocks list_large_blocks() const;  // likewise
+  // For a QEMU that waits for its stream. Writes those of `blocks` that it has in the same size,
+  // and returns their names. That is many times faster than a stream through libvirtd.
+  std::set<std::string> write_small_blocks(const SmallBlocks& blocks) const;
   // The names under which QEMU would save the devices that can be unplugged, and some others.
   std::vector<std::string> devices() const;
+  std::optional<uint64_t> find_device(std::string_view name) const;  // its address in QEMU
+  // The name of a device that sends its state while the guest runs, which DeviceSave would leave
+  // out. Empty if there is none.
+  std::string find_unsaved_device() const;
 
  private:
   template <typename Record>

@@ -22,7 +22,7 @@ namespace gangway::libvirt {
 namespace {
 
 constexpr Duration kPeriod = 10ms;
-constexpr Duration kLifetime = 2s;
+constexpr Duration kLongestRelease = 1s;
 constexpr size_t kStackBytes = 256 * kKiB;
 
 // libvirt has QEMU name them "CPU 0/KVM", "CPU 0/TCG" or "ALL CPUs/TCG".
@@ -62,29 +62,6 @@ struct Signal {
 
 }  // namespace
 
-uint64_t count_processor_turns(const guest::Process& qemu) {
-  constexpr std::string_view kField = "\nvoluntary_ctxt_switches:";
-  uint64_t turns = 0;
-  for (const pid_t thread : find_processor_threads(qemu)) {
-    const std::string status = guest::procfs::read(thread, "status").value_or("");
-    if (const size_t at = status.find(kField); at != std::string::npos)
-      turns += std::strtoull(&status[at + kField.size()], nullptr, 10);
-  }
-  return turns;
-}
-
-std::optional<Duration> processor_time(const guest::Process& qemu) try {
-  std::optional<Duration> used;
-  for (const pid_t thread : find_processor_threads(qemu)) {
-    const auto figures = guest::procfs::read(thread, "schedstat");
-    if (!figures) return std::nullopt;
-    used = std::max<Duration>(used.value_or(0s), 1ns * std::strtoll(figures->c_str(), nullptr, 10));
-  }
-  return used;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
 // The child shares this daemon's memory, since a copy of that would be costly. It is no thread that
 // the C library knows of, so it allocates nothing, and makes its system calls directly.
 struct Throttle::Tracer {
@@ -93,9 +70,9 @@ struct Throttle::Tracer {
   Tracer(const guest::Process& qemu, std::vector<pid_t> threads)
       : qemu(qemu), threads(std::move(threads)), held(this->threads.size()) {}
 
-  void renew(double next) {
+  void renew(double next, Time until) {
     share = next;
-    expires = since_boot() + kLifetime;
+    expires = until.time_since_epoch();
   }
   void run_child();  // and waits for its end
   static int main(void* self);
@@ -143,13 +120,18 @@ int Throttle::Tracer::main(void* argument) {
   while (self.must_end.value == 0) {
     const itimerspec end{.it_value = as_timespec(self.expires)};
     if (::syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &end, nullptr) != 0) return 1;
-    const auto hold_for = std::chrono::duration_cast<Duration>(kPeriod * self.share.load());
+    const double share = self.share;
+    const auto hold_for = std::chrono::duration_cast<Duration>(kPeriod * share);
+    const auto held_at = since_boot();
     const size_t count = self.hold();
     if (count == 0) return 1;
     if (!self.has_held.exchange(true)) self.stage.set(kHolding);
     self.must_end.wait_while(0, hold_for);
     self.release(count);
-    self.must_end.wait_while(0, kPeriod - hold_for);
+    // A hold that has lasted longer than it should is made up for.
+    const double held = to_seconds(since_boot() - held_at);
+    self.must_end.wait_while(
+        0, from_seconds(std::min(held * (1 - share) / share, to_seconds(kLongestRelease))));
   }
   return 0;
 }
@@ -188,10 +170,10 @@ void Throttle::Tracer::release(size_t count) {
 Throttle::Throttle(guest::Process qemu) : qemu_(std::move(qemu)) {}
 Throttle::~Throttle() { set(0); }
 
-void Throttle::set(double share) {
+void Throttle::set(double share, Time until) {
   const std::lock_guard lock(mutex_);
   if (tracer_ && share > 0 && tracer_->stage.value == Tracer::kHolding)
-    return tracer_->renew(share);
+    return tracer_->renew(share, until);
   if (tracer_) {
     tracer_->must_end.set(1);
     parent_.join();
@@ -200,11 +182,11 @@ void Throttle::set(double share) {
   if (share == 0) return;
 
   auto tracer = std::make_unique<Tracer>(qemu_, find_processor_threads(qemu_));
-  tracer->renew(share);
+  tracer->renew(share, until);
   parent_ = std::thread(&Tracer::run_child, tracer.get());
   tracer_ = std::move(tracer);
   while (tracer_->stage.value == Tracer::kStarting)
-    tracer_->stage.wait_while(Tracer::kStarting, kLifetime);
+    tracer_->stage.wait_while(Tracer::kStarting, kLongestRelease);
   // A child that was too slow to start is tried again at the next call.
   if (!tracer_->has_held && since_boot() < tracer_->expires.load()) {
     throw Error(Error::kFailed, "it cannot be throttled: ptrace holds none of its {} processors",

@@ -4,19 +4,15 @@
 #include <mutex>
 #include <thread>
 
+#include "base/units.h"
 #include "guest/process/process.h"
 
 namespace gangway::libvirt {
 
-// How often the threads of QEMU's virtual processors have woken, in all.
-uint64_t count_processor_turns(const guest::Process& qemu);
-// How long the busiest of them has run, if the kernel tells.
-std::optional<Duration> processor_time(const guest::Process& qemu);
-
 // Slows a QEMU guest, by holding the threads of its virtual processors for a share of every 10 ms.
 //
 // A small child process holds them as a debugger does, so the kernel lets them go when that ends.
-// The kernel kills it if this daemon dies, and by a timer if the throttle is not renewed. So the
+// The kernel kills it if this daemon dies, and by a timer when the throttle expires. So the
 // throttle ends even if both processes are stopped. A quota in the domain's cgroup would outlast
 // the daemon, and libvirt changes none during a migration. QEMU's other threads run on, so its
 // monitor and its devices still answer. Any thread may call.
@@ -26,7 +22,7 @@ class Throttle {
   ~Throttle();
 
   // As Departure::set_throttle(). Throws Error if the threads cannot be found or held.
-  void set(double share);
+  void set(double share, Time until = {});
 
  private:
   struct Tracer;

@@ -88,7 +88,8 @@ Path file_named(virConnectPtr connection, const std::string& name) try {
   pugi::xml_document document;
   const Path path = path_of_volume(connection, add_volume_source(document, name));
   return path.is_absolute() ? path : Path();
-} catch (const Error&) {
+} catch (const Error& error) {
+  if (error.kind() == Error::kUnknown) throw;
   return {};
 }
 

@@ -93,15 +93,28 @@ Digests& all_digests() {
   return *digests;
 }
 
-std::string read_and_digest(const File& file, const auto& note_offset) {
+// Where the hole ends that has that offset, or that offset if it may have data.
+uint64_t end_of_hole(const File& file, uint64_t at, uint64_t size) {
+  const off_t data = ::lseek(file.descriptor(), at, SEEK_DATA);
+  return data >= 0 ? data : errno == ENXIO ? size : at;
+}
+
+// Holes count as zeros, but are not read: they would fill the kernel's cache, and a base image
+// has more of them than data.
+std::string read_and_digest(const File& file, uint64_t size, const auto& note_offset) {
   const Buffer block(4 * kMiB);
+  std::ranges::fill(block.span(), 0);
+  const page::Digest of_hole = page::sha256(block.span());
   std::array<page::Digest, 2> chain{};
-  for (uint64_t at = 0, count = 0; (count = file.read_at(at, block.span())) > 0; at += count) {
-    chain[1] = page::sha256(block.span().first(count));
+  for (uint64_t at = 0;;) {
+    const bool is_hole = end_of_hole(file, at, size) >= at + block.size();
+    const size_t count = is_hole ? block.size() : file.read_at(at, block.span());
+    if (count == 0) return std::string(as_text(chain[0].bytes));
+    chain[1] = is_hole ? of_hole : page::sha256(block.span().first(count));
     chain[0] = page::sha256({reinterpret_cast<const uint8_t*>(chain.data()), sizeof chain});
     note_offset(at);
+    at += count;
   }
-  return std::string(as_text(chain[0].bytes));
 }
 
 void carry_out(Reading& reading, File file) {
@@ -109,7 +122,7 @@ void carry_out(Reading& reading, File file) {
   std::string digest;
   try {
     const uint64_t size = std::max<off_t>(::lseek(file.descriptor(), 0, SEEK_END), 1);
-    digest = read_and_digest(File(std::move(file)), [&](uint64_t at) {
+    digest = read_and_digest(File(std::move(file)), size, [&](uint64_t at) {
       const std::lock_guard lock(digests.mutex);
       reading.percent = static_cast<int>(at * 100 / size);
     });

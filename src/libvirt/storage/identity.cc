@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "guest/process/procfs.h"
+#include "libvirt/connection/lookup.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/servers.h"
 #include "page/digest.h"
@@ -108,6 +109,13 @@ std::optional<std::string> identifier_of_mapping(const Path& sysfs, const std::s
   return fmt::format("{} on {}", uuid, fmt::join(below, " "));
 }
 
+auto pool_of(virConnectPtr connection, pugi::xml_node source) {
+  const std::string name = source.attribute("pool").value();
+  auto pool = look_up(connection, "pool", name, virStoragePoolLookupByName, virStoragePoolFree);
+  if (!pool) throw Error(Error::kFailed, "libvirt has no storage pool {:.200}", name);
+  return pool;
+}
+
 }  // namespace
 
 std::optional<std::string> identifier_of_device(const Path& sysfs) {
@@ -170,19 +178,20 @@ pugi::xml_node add_volume_source(pugi::xml_node parent, const std::string& name)
 }
 
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
-  const auto pool =
-      own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),
-          virStoragePoolFree);
+  const auto pool = pool_of(connection, source);
   const Path name = source.attribute("volume").value();
   const auto volume = own(virStorageVolLookupByName(pool.get(), name.c_str()), virStorageVolFree);
-  if (volume) return take(virStorageVolGetPath(volume.get()));
+  // It may be deleted between the two calls.
+  if (char* path = volume ? virStorageVolGetPath(volume.get()) : nullptr) return take(path);
   // An optional medium counts as a file that is missing, since it may be there again at a boot.
   // The second code is that of a stopped pool.
   const int code = virGetLastErrorCode();
-  const bool may_be_missing =
-      (code == VIR_ERR_NO_STORAGE_VOL || code == VIR_ERR_OPERATION_INVALID) &&
-      source.parent().select_node(kIsOptional) && !name.has_parent_path();
   const Error missing = last_error();
+  if (code != VIR_ERR_NO_STORAGE_VOL && code != VIR_ERR_OPERATION_INVALID &&
+      code != VIR_ERR_INVALID_ARG)
+    throw Error(Error::kUnknown, "libvirt cannot look up the volume {:.200}: {:.200}",
+                name.string(), missing.what());
+  const bool may_be_missing = source.parent().select_node(kIsOptional) && !name.has_parent_path();
   if (!may_be_missing) throw Error(missing);
   const pugi::xml_document xml = parse_xml(take(virStoragePoolGetXMLDesc(pool.get(), 0)));
   const Path folder =
@@ -213,9 +222,7 @@ bool is_on_network(pugi::xml_node source, const Path& path) {
 std::string volume_identity(virConnectPtr connection, pugi::xml_node source) {
   const Path path = path_of_volume(connection, source);
   if (!is_on_network(source, path)) return storage_identity(path).value_or("gone");
-  const auto pool =
-      own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),
-          virStoragePoolFree);
+  const auto pool = pool_of(connection, source);
   const pugi::xml_document xml = parse_xml(take(virStoragePoolGetXMLDesc(pool.get(), 0)));
   std::set<std::string> parts{path.string()};
   for (const auto& part : xml.select_nodes("pool/source/*[self::host or self::name or self::dir]"))

@@ -68,9 +68,11 @@ std::string user_in(const std::string& label) {
   return label.starts_with('+') ? label.substr(1, label.find(':') - 1) : "";
 }
 
-void write_list(virConnectPtr connection, pugi::xml_node domain, const Path& list) {
+void write_list(virConnectPtr connection, pugi::xml_node domain, const Path& list,
+                const std::vector<Path>& copied) {
   std::ostringstream text;
   for (const auto& [path, status] : files_at_risk(connection, domain)) {
+    if (std::ranges::count(copied, path) != 0) continue;
     text << status.st_uid << ' ' << status.st_gid << ' ' << status.st_dev << ' ' << status.st_ino
          << ' ' << std::quoted(path.native()) << '\n';
   }
@@ -193,13 +195,14 @@ struct OwnerLock::Locker {
 };
 
 std::string OwnerLock::note_at_source(const std::string& uri, const std::string& uuid,
-                                      const Path& directory) {
-  return Connection::shared(uri).call("looking at its disks' owners", uuid,
-                                      [uuid, list = directory / kOwnersAtSource](virConnectPtr to) {
-                                        std::string xml = xml_of(get_domain(to, uuid));
-                                        write_list(to, parse_xml(xml).child("domain"), list);
-                                        return xml;
-                                      });
+                                      const Path& directory, std::vector<Path> copied) {
+  return Connection::shared(uri).call(
+      "looking at its disks' owners", uuid,
+      [uuid, copied, list = directory / kOwnersAtSource](virConnectPtr to) {
+        std::string xml = xml_of(get_domain(to, uuid));
+        write_list(to, parse_xml(xml).child("domain"), list, copied);
+        return xml;
+      });
 }
 
 bool OwnerLock::has_files() const {

@@ -47,9 +47,9 @@ class OwnerLock {
   explicit OwnerLock(Path list) : list_(std::move(list)) {}
   ~OwnerLock() { unlock(); }
 
-  // Lists the files of the domain, and returns its live XML.
+  // Lists the files of the domain, but for those that its move copies. Returns its live XML.
   static std::string note_at_source(const std::string& uri, const std::string& uuid,
-                                    const Path& directory);
+                                    const Path& directory, std::vector<Path> copied = {});
   bool has_files() const;
   std::vector<Path> paths() const;
 

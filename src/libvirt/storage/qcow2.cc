@@ -33,6 +33,8 @@ std::string read_start(const Path& image) {
 std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
   constexpr uint32_t kMagic = 0x514649fb, kDataFileName = 0x44415441, kHasDataFile = 1 << 2;
   constexpr size_t kBackingAt = 12, kBackingBytesAt = 16, kFeaturesAt = 76, kLengthAt = 100;
+  constexpr uint32_t kBackingFormat = 0xe2792aca;
+  constexpr size_t kBytesAt = 24, kEncryptionAt = 32, kOldLength = 72;
   const std::string header = read_start(image);
   const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
   // As for QEMU and the kernel, a name ends at a NUL. So what is checked is what is opened.
@@ -41,15 +43,24 @@ std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
   };
   if (number(0) != kMagic) return std::nullopt;
   Qcow2Header found;
-  if (const size_t at = number(kBackingAt); at != 0 && at < header.size())
-    found.backing_file = image.parent_path() / name(at, number(kBackingBytesAt));
-  if (number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return found;
-  for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
-       at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
-    if (number(at) != kDataFileName) continue;
-    found.data_file = "/" / name(at + 8, number(at + 4));
-    return found;
+  if (const size_t at = number(kBackingAt); at != 0 && at < header.size()) {
+    found.backing_name = name(at, number(kBackingBytesAt));
+    found.backing_file = image.parent_path() / found.backing_name;
   }
+  // QEMU follows a name anywhere in the first cluster, which may have 2 MiB.
+  found.hides_backing_name = number(kBackingAt - 4) != 0 ||
+                             size_t{number(kBackingAt)} + number(kBackingBytesAt) > header.size();
+  found.is_encrypted = number(kEncryptionAt) != 0;
+  found.bytes = uint64_t{number(kBytesAt)} << 32 | number(kBytesAt + 4);
+  const bool is_old = number(4) < 3;
+  const bool has_data_file = !is_old && (number(kFeaturesAt) & kHasDataFile) != 0;
+  for (size_t at = is_old ? kOldLength : number(kLengthAt);
+       at + 8 < header.size() && number(at) != 0; at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
+    if (number(at) == kBackingFormat) found.backing_format = name(at + 8, number(at + 4));
+    if (number(at) == kDataFileName && has_data_file && found.data_file.empty())
+      found.data_file = "/" / name(at + 8, number(at + 4));
+  }
+  if (!has_data_file || !found.data_file.empty()) return found;
   throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
 }
 

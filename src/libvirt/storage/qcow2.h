@@ -9,7 +9,14 @@ namespace gangway::libvirt {
 // The other files that a qcow2 image names. Either may be empty.
 struct Qcow2Header {
   Path backing_file;
-  Path data_file;  // older versions of libvirt know nothing of it
+  Path data_file;                   // older versions of libvirt know nothing of it
+  std::string backing_name;         // as it is written there
+  std::string backing_format;       // empty if it is not recorded
+  bool hides_backing_name = false;  // it lies beyond the usual place
+  bool is_encrypted = false;
+  uint64_t bytes = 0;  // as the guest sees it
+
+  bool operator==(const Qcow2Header&) const = default;
 };
 
 // Nothing if the file is no such image. It blocks, and throws Error if it cannot read the file.

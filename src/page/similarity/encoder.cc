@@ -37,7 +37,7 @@ struct SimilarityEncoder::Group {
 SimilarityEncoder::SimilarityEncoder(HashedMemory memory, std::optional<Sharing> sharing)
     : memory_(std::move(memory)),
       sharing_(std::move(sharing)),
-      index_(memory_.table.size()),
+      index_(std::min<size_t>(memory_.table.size(), INT32_MAX)),
       states_(memory_.table.size()) {}
 
 SimilarityEncoder::Encoded SimilarityEncoder::encode(Bytes pages, Level level) {
@@ -174,7 +174,7 @@ SimilarityEncoder::Candidate SimilarityEncoder::candidate(Bytes page) {
 
 void SimilarityEncoder::add_base(PageNumber page, Candidate candidate) {
   states_[page] = State::kBase;
-  index_.add(candidate.sketch, page);
+  if (page < INT32_MAX) index_.add(candidate.sketch, page);
   if (candidate.copy.empty()) return;
   sharing_->cache->add(candidate.sketch, {std::move(candidate.copy), memory_.table.digest(page),
                                           sharing_->destination});

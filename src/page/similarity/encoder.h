@@ -70,7 +70,7 @@ class SimilarityEncoder {
   const HashedMemory memory_;
   const std::optional<Sharing> sharing_;
   SketchIndex index_;
-  std::vector<std::atomic<State>> states_;
+  LazyArray<std::atomic<State>> states_;
 };
 
 }  // namespace gangway::page

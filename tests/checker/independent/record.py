@@ -151,7 +151,7 @@ def read_guests(record, folder):
 
 
 def read_arrivals(record, path):
-    """The format is that of docs/configuration.md."""
+    """The format is that of lab/README.md."""
     header = struct.Struct("<IIQQQQQ")
     data, offset, by_id = path.read_bytes(), 0, {}
     while offset + header.size <= len(data):

@@ -12,9 +12,15 @@ SKEW = 0.05
 
 
 def load(files, struck=()):
-    """`struck` has a (do, host or rack) for each fault that a machine could not see."""
+    """`struck` has a (do, host or rack) for each fault that a machine could not see.
+
+    Two more words may give the seconds from the command to its start and to its end.
+    """
     packs = [json.loads(lzma.decompress(file.read_bytes())) for file in files]
-    (driver,) = [pack for pack in packs if pack.get("drains")]
+    drivers = [pack for pack in packs if pack.get("drains")]
+    if len(drivers) != 1:
+        raise SystemExit(f"check: {len(drivers)} of these packs have a drain's report; one must")
+    (driver,) = drivers
     events = {event["event"]: event for event in driver["events"]}
     heard = {boot["host"] for pack in packs for boot in pack["boots"]}
     moves = [move for report in driver["drains"] for move in report["moves"]]
@@ -33,9 +39,10 @@ def load(files, struck=()):
                 record.faults.append(Fault("power-loss", [boot["host"]], lost, back))
     for lines in record.guests.values():
         lines.sort(key=lambda line: line.at)
-    for do, target in struck:
+    for do, target, *times in struck:
         victims = [host for host in hosts if record.within(host, [target])]
-        record.faults.append(Fault(do, victims, -math.inf))
+        span = [events["command"]["ns"] / 1e9 + float(each) for each in times] or [-math.inf]
+        record.faults.append(Fault(do, victims, *span))
     # A destroyed machine took its logs with it, so the guests that passed through it have no story.
     destroyed = hosts - heard
     record.faults += [Fault("wipe", [host], -math.inf) for host in destroyed]
@@ -49,7 +56,11 @@ def load(files, struck=()):
         drain = report["drain"]
         status = events["returned"]["status"]
         record.calls.append(Call("drain", drain["places"], begin, end, status, drain))
-        record.calls.append(Call("drains report", [drain["id"]], end, end, status, report))
+        read = end
+        if status is None:  # the lab gave up on the command, cancelled the drain, and then asked
+            read, status = events["listed"]["ns"] / 1e9, 0 if drain["safe_to_switch_off"] else 3
+            record.calls.append(Call("drains cancel", [drain["id"]], end, read, 0, None))
+        record.calls.append(Call("drains report", [drain["id"]], read, read, status, report))
     return record
 
 

@@ -12,4 +12,4 @@ def open_defects():
         text = script.read_text()
         if re.search(r"(?m)^# Open:", text):
             named = " ".join(re.findall(r"(?m)^# Breaks: (.*)", text))
-            yield f"{script.parent.name}/{script.stem}", re.findall(r"[A-O]\d+", named)
+            yield f"{script.parent.name}/{script.stem}", re.findall(r"[A-Q]\d+", named)

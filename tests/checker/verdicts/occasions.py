@@ -131,6 +131,12 @@ NEEDS = {
     "N1": "moved-definitions definitions_beside_owners definitions_in_a_storm",
     "N2": "saw-definitions",
     "N4": "moved-definitions; not checkpoints, the source's copies or namesakes",
+    "Q1": "moved-disks last_lap; only the blocks that the guest uses",
+    "Q2": "moved-disks faults_at_handovers; not fencing or a restored store",
+    "Q3": "moved-disks drain_with_power_loss last_lap; not a host that is lost for good",
+    "Q4": "moved-disks drain_with_power_loss faults_at_handovers",
+    "Q5": "chunks calm-drains; only without faults, and not holes",
+    "Q6": "moved-disks busy-seconds; by A10",
 }
 
 
@@ -169,6 +175,8 @@ def in_record(s):
                 for it in s.saw("definitions")
                 for name, copies in it.before.items()
             ),
+            "chunks": sum(gang.get("chunks", 0) for gang in s.r["gangs"]),
+            "moved-disks": found["domain-commits"] * ("writes" in s.r),
             "domains-on-drained-hosts": len(s.r.get("present", ())),
         }
     )

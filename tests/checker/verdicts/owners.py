@@ -21,6 +21,7 @@ from .recorder import Recorder
 class Domains(Recorder):
     NAMES = [f"dom-{n}" for n in range(1, 9)]
     HOSTS = (2, 2)
+    MBPS = 10  # its drains' cap
     OWNERS_CHANGE = ("state", "place", "autostart", "title", "tenant")
 
     @classmethod
@@ -223,9 +224,12 @@ class Domains(Recorder):
 
     def to_and_fro(self, meanwhile=lambda drain: None):
         for _ in range(3):
-            drain = self.begin_drain([rack := self.fullest()], 10)
+            drain = self.begin_drain([rack := self.fullest()], self.MBPS)
             meanwhile(drain)
-            self.await_drain(drain)
+            if not self.await_drain(drain, 60):  # owners can refill its rack for ever
+                self.quiet.set()
+                self.await_drain(drain)
+                self.quiet.clear()
             time.sleep(2)
             self.cordon([rack], False)
 

@@ -305,6 +305,11 @@ class Recorder(Client):
                 batch.gang, dict(begin=batch.ns / 1e9, pages=0, twice=0, kept_twice=0, zero=0)
             )
             gang["end"] = batch.ns / 1e9
+            for at in range(0, len(batch.chunks), 8):
+                key = (batch.gang, batch.host, batch.tenant, "chunk", batch.chunks[at : at + 8])
+                count = "chunks_twice" if key in seen else "chunks"
+                gang[count] = gang.get(count, 0) + 1
+                seen.add(key)
             for at in range(0, len(batch.names), 8):
                 key = (batch.gang, batch.host, batch.tenant, batch.names[at : at + 8])
                 gang["pages"] += 1

@@ -13,6 +13,7 @@ from .aimed import AimedAtDomains, AimedAtGuests
 from .definitions import Definitions
 from .fleets import Fleets
 from .intruders import Intruders
+from .local_disks import LocalDisks
 from .operators import Operators
 from .rolls import Rolls
 from .sites import Sites
@@ -78,6 +79,11 @@ RUNS = {
         "staged_calmly staged_with_restarts staged_and_damaged staged_in_vain staged_beside_owners",
     ),
     "definitions": (Definitions, "definitions_beside_owners definitions_in_a_storm"),
+    "local-disks": (
+        LocalDisks,
+        "drain_calmly drain_and_steer drain_after_a_staging drain_with_power_loss"
+        " faults_at_handovers drain_with_everything last_lap",
+    ),
 }
 
 

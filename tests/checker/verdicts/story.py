@@ -3,6 +3,7 @@
 import collections
 import math
 from types import SimpleNamespace as Bag
+from typing import Any
 
 
 POWER = ("power-loss", "wipe", "stale-disk")
@@ -235,6 +236,11 @@ def refusal(call):
     return call.status in (400, 403, 404, 409, 507) and not call.doubts
 
 
+def awaits_its_owner(vm: dict[str, Any]) -> bool:
+    """Whether it is a domain that went down with its host, and that `virsh start` can start."""
+    return vm["state"] == "stopped" and f"`virsh start` on {vm['host']}," in vm["last_error"]
+
+
 def is_settled(vms, status):
     return (
         all(h["live"] for h in status["hosts"])
@@ -243,7 +249,7 @@ def is_settled(vms, status):
         and not status["images"]["under_replicated"]
         and not status["disputes"]
         and all(
-            vm["state"] in ("running", "suspended")
+            (vm["state"] in ("running", "suspended") or awaits_its_owner(vm))
             and not vm["destination"]
             and not vm["uncommitted_source"]
             for vm in vms

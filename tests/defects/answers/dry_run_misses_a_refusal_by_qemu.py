@@ -1,9 +1,6 @@
 """The first dry run passes a domain that no destination's QEMU can start, since that lacks a device.
 With `control`, they all can."""
 
-# Open: only a start of its QEMU would tell, and that opens its disks, which a dry run must not.
-# Breaks: H5 H9
-
 import sys
 
 from small import A, B, B2, drain, run, var_lib

@@ -2,7 +2,7 @@
 
 docs/api.md: a reused `request_id` gets 409 "if its drain is no longer kept". This drain has adopted
 a staging, so its id is not made from the request's, and only an event links the two.
-`drain_of_request()` in control/requests/drain_request.cc skips that event once the drain has been
+`drain_of_request()` in control/places/drain_request.cc skips that event once the drain has been
 dropped. It does the same for a request that has joined an open drain.
 
 control: nothing is staged.

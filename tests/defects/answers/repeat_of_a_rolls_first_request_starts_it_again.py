@@ -4,7 +4,7 @@ and runs its command again.
 The reply to the first request is lost, so the command seems to hang. The operator goes on from
 another machine, as docs/roll.md allows, and the roll is done. The first client's connection then
 breaks, and it sends its request again, as docs/api.md says: "Every request is safe to repeat". A
-roll keeps only its latest `runner`, so `same_roll()` in control/requests/roll_api.cc takes the
+roll keeps only its latest `runner`, so `same_roll()` in control/roll/roll_api.cc takes the
 repeat for a new request.
 
 control: nobody goes on meanwhile.

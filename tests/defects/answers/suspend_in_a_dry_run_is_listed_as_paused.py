@@ -1,8 +1,6 @@
 """`virsh suspend` falls into the short migration job by which a dry run asks libvirt about a domain.
 `vm list` then calls that domain paused, as if something had failed. Control: no dry run is made."""
 
-# Open: libvirt gives such a suspend the reason "migration", as it does a guest that a move left paused.
-# Breaks: F2
 # Slow: its set-up is a race.
 
 import time

@@ -7,12 +7,12 @@ With `control`, the guest releases it just before the drain. Another argument: `
 
 import libvirt
 from rounds_lab import CONTROL as IS_CONTROL
-from rounds_lab import drain_and_act_just_before_the_pause
 
 from disk_jobs import disk_xml
 from harness import wait_for
+from last_rounds import HeldCalls
 from small import A, CONFIG, INACTIVE, end_of, hosts_running, image, patient, run
-from small import soon, with_breakpoints
+from small import soon, start_drain, with_breakpoints
 from tiny import hmp, moves
 
 CARD = """<interface type='bridge'><source bridge='guests'/><model type='e1000'/>
@@ -31,6 +31,7 @@ TRIES = 4
 
 def case(lab, fleet):
     patient(lab, fleet)
+    calls = HeldCalls(lab, fleet)
     has_card = lambda domain: "device   8" in hmp(domain, "info pci")
     for name in (f"web-{number}" for number in range(1, TRIES + 1)):
         with_breakpoints(lab, name)
@@ -48,7 +49,9 @@ def case(lab, fleet):
         if IS_CONTROL:
             release()
             wait_for(lambda: "ua-card" not in domain.XMLDesc())
-        drain = drain_and_act_just_before_the_pause(lab, fleet, name, release)
+        with calls.before_the_stop(lambda: start_drain(lab, "r01")) as drain:
+            release()
+            wait_for(lambda: not has_card(domain))
         status = end_of(lab, drain)[0]
         print(
             f"{name}: the drain exits with {status}:",

@@ -8,7 +8,7 @@ import sys
 
 from catching_up import is_whole, small_lab
 from common import ask, attempt
-from harness import etcdctl, wait_for
+from harness import etcdctl, transact, wait_for
 from steps import edit_config, judge
 from test_cap import running
 from uplinks import fullest_second_into
@@ -35,7 +35,7 @@ def case():
         lab.command("strike", "partition", name)
         failing = b'mod("absent") = "1"\n\nput absent ' + b"x" * 500_000 + b"\n\n\n"
         for _ in range(12):  # they are in the log, and add nothing to the database
-            etcdctl(lab, "txn", value=failing, member=other)
+            transact(lab, failing, other)
 
         def come_back():
             lab.command("undo")

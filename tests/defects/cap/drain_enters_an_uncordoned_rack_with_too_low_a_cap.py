@@ -15,7 +15,7 @@ from pages_lab import CONTROL, ask, attempt, drain_of, lab_up, live_hosts, run, 
 from harness import wait_for
 from virt import Hosts, cluster
 from domains import xml
-from harness import etcdctl
+from harness import transact
 from uplinks import fullest_second_into
 
 
@@ -68,7 +68,7 @@ def case():
         wait_for(lambda: attempt(lab, "uncordon", "r03")[0] == 0)  # the store has a leader
         failing = b'mod("absent") = "1"\n\nput absent ' + b"x" * 100_000 + b"\n\n\n"
         for _ in range(20):  # these are in the log, and add nothing to the database
-            assert b"FAILURE" in etcdctl(lab, "txn", value=failing, member=other)
+            assert b"FAILURE" in transact(lab, failing, other)
 
         def catch_up():
             lab.command("undo")

@@ -23,7 +23,7 @@ SECRET, BLOCKS = "5b0f2b6e-7d0c-4c53-8d3e-0d6a3c1f9a11", 4096
 CODE = WRITER.replace(bytes.fromhex("81e1ff7f"), b"\x81\xe1" + struct.pack("<H", BLOCKS - 1))
 BYTES = (BLOCKS + 1) * 4096
 KEY = "--object", "secret,id=key,data=passphrase"
-OPTIONS = "-o", "key-secret=key,iter-time=10"
+OPTIONS = "-o", "key-secret=key,iter-time=10,hash-alg=sha512"
 
 
 def disk(path, more=""):

@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 
-from common import lab_up
+from common import lab_up, make_hashes_dense
 from harness import scenario, vms, wait_for
 from peer import Peer
 
@@ -30,6 +30,7 @@ def main():
         least = 'memory = "64MiB"\ndaemon_memory = "82MiB"'  # its guest's hashes need more
         files.config.write_text(re.sub("(?m)^memory = .*", least, files.config.read_text()))
         lab.command("strike", "kill", victim)
+        make_hashes_dense(lab, "big-0001")
         threading.Thread(target=flood, args=[lab, victim], daemon=True).start()
         lab.command("undo")
         wait_for(lambda: "over its daemon_memory" in files.log.read_text())

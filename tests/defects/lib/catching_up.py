@@ -3,7 +3,7 @@
 import time
 
 from common import attempt, json_in, lab_up
-from harness import etcdctl, scenario, vms, wait_for
+from harness import scenario, vms, transact, wait_for
 from steps import STILL
 from test_cap import running
 from uplinks import fullest_second_into, lowest_cap
@@ -37,7 +37,7 @@ def catch_up_under_the_lowest_cap(lab, behind, grows):
             each,
             b"x" * 500_000,
         )
-        etcdctl(lab, "txn", value=text, member=other)
+        transact(lab, text, other)
 
     def come_back():
         lab.command("undo", "partition")

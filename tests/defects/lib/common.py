@@ -40,6 +40,16 @@ def lab_up(document, *options):
         lab.down()
 
 
+def make_hashes_dense(lab, guest):
+    """A daemon keeps hashes only near pages that are not zero, so this writes to every 64th."""
+    pid = lab.log(guest)[0]["pid"]
+    (block,) = processes.ram_blocks(pid)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for address in block[:: 64 * 4096]:
+            memory.seek(address)
+            memory.write(b"x")
+
+
 def ask(lab, *arguments):
     return json.loads(lab.gangway(*arguments, "--json").stdout)
 

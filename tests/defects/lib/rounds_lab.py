@@ -3,8 +3,6 @@
 import contextlib
 import os
 import sys
-import threading
-import time
 from pathlib import Path
 
 ROOT = Path.cwd()
@@ -45,37 +43,3 @@ def in_first_round(lab, fleet, *arguments):
         yield drain
     finally:
         gate.unlink()
-
-
-def streamed(domain):
-    """How much of its stream the source's QEMU has written, if it has a job."""
-    import libvirt
-
-    with contextlib.suppress(libvirt.libvirtError):
-        return domain.jobStats().get("memory_processed")
-
-
-def standing_still(domain):
-    """The same, once that no longer grows. It grows again when the move goes for its pause."""
-    before = streamed(domain)
-    time.sleep(0.3)
-    return streamed(domain) == before and before
-
-
-def drain_and_act_just_before_the_pause(lab, fleet, name, act):
-    """Returns the drain. It needs with_breakpoints(), and patient() first."""
-    from harness import wait_for
-    from small import A, in_last_rounds
-
-    def act_as_the_stream_goes_on():
-        while streamed(domain) == sent:
-            pass
-        act()
-
-    domain = fleet.domain(A, name)
-    with in_last_rounds(lab, fleet, name, "r01") as drain:
-        sent = wait_for(lambda: standing_still(domain))
-        acting = threading.Thread(target=act_as_the_stream_goes_on, daemon=True)
-        acting.start()
-    acting.join(120)
-    return drain

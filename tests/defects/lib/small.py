@@ -17,7 +17,7 @@ from domains import Fleet
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, Lab, wait_for
-from last_rounds import as_the_pause_begins
+from last_rounds import as_the_pause_begins, is_ready_to_save
 from virt import has_no_job, qemu_processes
 
 A, A2, B, B2 = "r01-h01", "r01-h02", "r02-h01", "r02-h02"
@@ -152,8 +152,8 @@ def held_at(lab, name, moment):
 
 def kill_source_in_the_pause(lab, fleet, name, *arguments, target=A):
     """Starts a drain, kills the daemon once the guest has stopped, and cancels the drain. Returns when
-    libvirt has resumed the domain. It does so only if QEMU's stream was cut short, and at the breakpoint
-    "paused" that may be complete."""
+    the job's anchor has resumed the domain. It does so only if the devices were not being read, and at the
+    breakpoint "paused" they have been."""
     with as_the_pause_begins(lab, name, lambda: fleet.drain(*arguments, "--detach")):
         lab.command("strike", "kill", target)
     assert notes_on(lab, A, "hold")
@@ -202,16 +202,12 @@ def in_last_rounds(lab, fleet, name, *arguments):
     """
     domain = fleet.domain(A, name)
 
-    def has_begun_its_stream():  # libvirt may fail to describe the quiet stop's job as that ends
-        with contextlib.suppress(libvirt.libvirtError):
-            return domain.jobStats().get("memory_processed")
-
     with held_at(lab, name, "stopping") as arrive:
         process = start_drain(lab, *arguments)
         arrive()
         lab.command("strike", "pause", arriving_qemu(lab, name)[1])
     try:
-        wait_for(has_begun_its_stream)
+        wait_for(lambda: is_ready_to_save(lab, domain))
         yield process
     finally:
         lab.command("undo", "pause")

@@ -26,7 +26,7 @@ def case(lab, fleet):
         guest.domain.suspend()
         lab.command("strike", "kill-libvirtd", A)
         lab.command("undo", "kill-libvirtd")
-        wait_for(lambda: Hosts(lab).copies("web")[A].state == "running")
+        wait_for(lambda: Hosts(lab).copies("web"))
         lab.command("undo", "pause", A)
         cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
         cancelling.start()

@@ -2,10 +2,6 @@
 die before the daemon has looked again. The domain must stay suspended.
 """
 
-# Open: libvirt has resumed it, and nothing is left that tells of the suspend.
-
-# Breaks: H2 H3
-
 from harness import wait_for
 from last_rounds import Guest, in_last_rounds
 from small import A, patient, run, soon

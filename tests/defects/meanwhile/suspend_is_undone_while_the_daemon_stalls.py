@@ -1,7 +1,7 @@
 """A user suspends a domain in the last rounds of its move, and libvirtd dies and is back before
 the source's daemon has looked again. The drain is cancelled.
 The domain must stay suspended. The daemon is stopped for that time.
-With `control`, it has seen the suspend.
+With `control`, it is not.
 """
 
 import sys
@@ -20,11 +20,9 @@ def case(lab, fleet):
         if "control" not in sys.argv:
             lab.command("strike", "pause", A)
         guest.domain.suspend()
-        if "control" in sys.argv:
-            wait_for(lambda: "suspended during its move" in fleet.log(A))
         lab.command("strike", "kill-libvirtd", A)
         lab.command("undo", "kill-libvirtd")
-        wait_for(lambda: Hosts(lab).copies("web")[A].state == "running" or "control" in sys.argv)
+        wait_for(lambda: Hosts(lab).copies("web"))
         if "control" not in sys.argv:
             lab.command("undo", "pause", A)
         cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))

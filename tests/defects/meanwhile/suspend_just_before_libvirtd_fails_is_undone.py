@@ -1,6 +1,6 @@
 """A user suspends a domain in the last rounds of its move, and libvirtd dies before the source's
 daemon has looked again. The drain is cancelled. The domain must stay suspended.
-The daemon looks every 50 ms, so it is stopped for that moment. With `control`, it has seen the suspend.
+The daemon looks every 50 ms, so it is stopped for that moment. With `control`, it is not.
 """
 
 import sys
@@ -18,8 +18,6 @@ def case(lab, fleet):
         if "control" not in sys.argv:
             lab.command("strike", "pause", A)
         guest.domain.suspend()
-        if "control" in sys.argv:
-            wait_for(lambda: "suspended during its move" in fleet.log(A))
         lab.command("strike", "kill-libvirtd", A)
         if "control" not in sys.argv:
             lab.command("undo", "pause", A)

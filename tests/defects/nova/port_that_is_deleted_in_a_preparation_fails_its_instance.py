@@ -4,7 +4,6 @@ Nova puts it in ERROR, for `PortNotFound`.
 Control: the port is deleted after the move.
 """
 
-# Open: a port that is deleted while a move is prepared leaves its instance in ERROR.
 # Breaks: O2
 # Slow: it starts a cloud of its own.
 

@@ -2,7 +2,7 @@
 
 control-1 is on the machine r01-h01, with an address of its own, and names its rack `rack01`.
 drains.md says that this stands for `r01`, and that a member stands on the host with its boot id.
-But `shares_a_kernel()` in control/control_host_place.cc compares the racks' names exactly, and so
+But `shares_a_kernel()` in control/state/control_host_place.cc compares the racks' names exactly, and so
 takes the two for containers. So does the last clause of `is_control_host_in()`.
 
 control: it names its rack `r01`.

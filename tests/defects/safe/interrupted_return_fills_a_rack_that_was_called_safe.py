@@ -3,7 +3,7 @@
 drain's cordon, and moves the guests in. The plan is slow here since a libvirtd in r02 is stopped for
 three seconds. Control: the new drain is given when that request has ended."""
 
-# Slow: only a sleep puts Ctrl-C inside the plan; cordons_test.cc has every order.
+# Slow: only a sleep puts Ctrl-C inside the plan; holds_test.cc has every order.
 
 import os
 import signal

@@ -22,7 +22,12 @@ def case(lab):
     fleet = Fleet(lab)
     watch(lab, "db")
     image = lab.layout.guests / "db.luks"
-    key = ["--object", "secret,id=key,data=sesame", "-o", "key-secret=key,iter-time=10"]
+    key = [
+        "--object",
+        "secret,id=key,data=sesame",
+        "-o",
+        "key-secret=key,iter-time=10,hash-alg=sha512",
+    ]
     create = ["qemu-img", "create", "-qf", "luks", *key, image, "1M"]
     wait_for(lambda: subprocess.run(create).returncode == 0, 60)  # it may fail to time its hash
     for host in [SOURCE, END, *[THIRD] * CONTROL]:

@@ -20,7 +20,14 @@ def case(lab):
     fleet = Fleet(lab)
     watch(lab, "db")
     image = lab.layout.guests / "db.img"
-    luks = ["-f", "luks", "--object", "secret,id=s,data=word", "-o", "key-secret=s,iter-time=10"]
+    luks = [
+        "-f",
+        "luks",
+        "--object",
+        "secret,id=s,data=word",
+        "-o",
+        "key-secret=s,iter-time=10,hash-alg=sha512",
+    ]
     create = ["qemu-img", "create", "-q", *([] if CONTROL else luks), image, "1M"]
     wait_for(lambda: subprocess.run(create).returncode == 0, 60)
     for host in fleet.uris:

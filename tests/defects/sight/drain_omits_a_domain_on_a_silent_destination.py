@@ -4,7 +4,6 @@ The coordinator has missed that host, but the drain exits with 0, and names neit
 In the control another host of that rack loses power, which has no guest.
 """
 
-# Open: a drain says nothing of a moved domain whose destination has fallen silent.
 # Breaks: E4
 
 from faults_lab import Bug, CONTROL, SOURCE, ask, drain_held, run, runs_on, say, watch

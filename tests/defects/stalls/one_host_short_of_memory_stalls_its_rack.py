@@ -12,7 +12,7 @@ import time
 import traceback
 from pathlib import Path
 
-from common import attempt, lab_up
+from common import attempt, lab_up, make_hashes_dense
 from harness import scenario, vms, wait_for
 
 
@@ -24,6 +24,7 @@ def main():
         least = 'memory = "64MiB"\ndaemon_memory = "82MiB"'
         config.write_text(re.sub("(?m)^memory = .*", least, config.read_text()))
         lab.command("strike", "kill", victim)
+        make_hashes_dense(lab, "big-0001")
         if "control" not in sys.argv:
             lab.command("undo")
             log = Path(lab.hosts()[victim]["log"])

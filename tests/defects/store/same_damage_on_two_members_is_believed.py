@@ -1,9 +1,6 @@
 """The same bit flips on two members of the store, in a cordon that an earlier release wrote without a
-checksum. The sound third member is outvoted, and the cordon is gone. With `control`, one member is damaged.
+checksum. They must not outvote the sound third member. With `control`, one member is damaged.
 """
-
-# Open: two members with the same damage, which no checksum shows, are believed.
-# Breaks: B3
 
 from pathlib import Path
 
@@ -20,6 +17,7 @@ def case():
         is_cordoned = lambda: ask(lab, "rack", "list")[1]["cordoned"]
         etcdctl(lab, "put", KEY.decode(), value=CORDONED)
         assert is_cordoned()
+        wait_for(lambda: etcdctl(lab, "get", "~/checksums" + KEY.decode()))
         files = [Path(lab.hosts()[n]["data_dir"], "store/etcd/member/snap/db") for n in CONTROL]
         for name in CONTROL:
             etcdctl(lab, "defrag", member=name)  # which commits the database

@@ -1,10 +1,8 @@
 """Copies of all members' directories are put back, from a time when r01 was drained and off. It runs a
-guest again. No host can reach the control hosts, so none disputes that store, and it calls r01 safe.
+guest again. No host can reach the control hosts, so none disputes that store. It must not call r01 safe.
 With `control`, the two hosts of r02 can reach them.
 """
 
-# Open: with every disk rolled back and every witness silent, nothing shows the store's age.
-# Breaks: G2, E1
 # Slow: it waits for two probations, and takes about a minute.
 
 from restore_lab import Bug, IS_CONTROL, Site, run, within

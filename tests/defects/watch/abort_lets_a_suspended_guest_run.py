@@ -1,9 +1,6 @@
-"""A domain is suspended in the last rounds of its move, and the drain is cancelled. libvirt resumes it as the
-job ends, until Gangway has suspended it again.
+"""A domain is suspended in the last rounds of its move, and the drain is cancelled. It must not run
+even for a moment.
 """
-
-# Open: libvirt resumes a guest at the end of a failed migration, whoever has suspended it.
-# Breaks: H2
 
 import threading
 

@@ -11,6 +11,7 @@ from recorded_case import IS_CONTROL, main, need
 
 def case(rig):
     import libvirt
+    from last_rounds import has_migration_job
 
     rig.define("web", "r01-h01", writes=6, pages=96, shared=0)  # it writes faster than the cap
     need(rig.soon(30, rig.vms), "the domain is not listed")
@@ -18,12 +19,13 @@ def case(rig):
     words = ["--cap", "3Mbps", "--max-pause", "30s" if IS_CONTROL else "5ms", "--detach"]
     drain = need(rig.cli("drain", "drain", "r01", *words)["reply"], "the drain was refused")["id"]
     progress = lambda: rig.ask("watch", f"GET /v1/drains/{drain}")["reply"]
-    in_last_rounds = lambda: len(rig.lab.log("web")) >= 3 and domain.jobStats().get(
-        "memory_processed"
-    )
+    in_last_rounds = lambda: len(rig.lab.log("web")) >= 3 and has_migration_job(domain)
     need(rig.soon(60, in_last_rounds, 0.01), "the move did not come to its last rounds")
     domain.suspend()
-    need(domain.jobStats().get("memory_iteration") == 1, "the suspend came too near the pause")
+    need(
+        not list(rig.layout.host("r01-h01").libvirt_run.glob("**/hold")),
+        "the suspend came too near the pause",
+    )
 
     def pause_has_ended():
         moves = progress()["moves"]

@@ -10,6 +10,7 @@ from recorded_case import IS_CONTROL, main, need
 
 def case(rig):
     import libvirt
+    from last_rounds import has_migration_job
 
     rig.define("web", "r01-h01", writes=6, pages=96, shared=0)  # it writes faster than the cap
     need(rig.soon(30, rig.vms), "the domain is not listed")
@@ -38,7 +39,7 @@ def case(rig):
     rig.breakpoints.release("web", "stopping", 1)
     if IS_CONTROL:
         need(
-            rig.soon(30, lambda: domain.jobStats().get("memory_processed"), 0.01),
+            rig.soon(30, lambda: has_migration_job(domain), 0.01),
             "the last rounds did not begin",
         )
         suspend()

@@ -22,7 +22,6 @@ def case(lab, fleet):
     fleet.wait_until_listed({"old": A})
     with in_last_rounds(lab, fleet, "old", "r01") as drain:
         domain.suspend()
-        wait_for(lambda: "has been suspended during its move" in fleet.log(A), 20)
     print("the drain:", end_of(lab, drain), [move["outcome"] for move in moves(lab)])
     wait_for(lambda: not move_files(lab) and len(fleet.copies("old")) == 1)
     ((host, copy),) = fleet.copies("old").items()

@@ -56,23 +56,6 @@ TEST_F(CancelSwitchover, GuestRunsOnAndWritesBehindTrackingsBackAfterBothSweepsH
   EXPECT_EQ(cluster_.arrivals('b'), kPages + 3);
 }
 
-TEST_F(CancelSwitchover, HypervisorStopsTheGuestDuringARoundThatIsHeldUp) {
-  auto& guest = boot(pages_from(1, kPages), [](int) { return false; });
-  std::atomic<int> approaches = 0;
-  std::atomic<bool> has_returned = false;
-  guest.cues.on_approach = [&] { return ++approaches > 1; };
-  guest.cues.has_stopped_itself = [&] { return !has_returned; };
-  guest.cues.on_return = [&] {
-    has_returned = true;
-    has_returned.notify_all();
-  };
-  guest.cues.after_scan = [&, as_before = guest.cues.after_scan](int scan) {
-    as_before(scan);
-    if (approaches == 1) has_returned.wait(false);
-  };
-  move_after_a_cancellation(guest);
-}
-
 TEST_F(CancelSwitchover, DestinationsMemoryGoesBadAfterItsFirstSweep) {
   auto& guest = boot(pages_from(1, kPages) + zero_pages(1), first);
   guest.cues.before_pause = [&] {
@@ -121,6 +104,27 @@ TEST_F(CancelSwitchover, PagesThatWereLeftGoInAnOrdinaryRound) {
   cluster_.cap_bits_per_second *= 1000;  // from the move's end, for reading its image back
   EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::COMMITTED);
   EXPECT_EQ(cluster_.arrivals('b'), kMany);
+}
+
+TEST_F(CancelSwitchover, GuestWhoseReadsLandInItsPauseIsThrottledAndQuietedForItsNextOne) {
+  constexpr size_t kMany = 1500;
+  cluster_.cap_bits_per_second = 16'000'000;  // those pages take longer than the limit
+  cluster_.gang.set_max_pause_us(to_microseconds(1s));
+  auto& guest = cluster_.boot("a1", zero_pages(kMany));
+  guest.has_second_mapping = false;
+  guest.cues.before_pause = [&] {
+    if (guest.on("a1").pauses == 0) guest.on("a1").write(0, pages_from(1, kMany));
+  };
+  MoveRecord move = cluster_.move(guest, "b1");
+  const int earlier_moves = move.outcome() != MoveRecord::COMMITTED;  // a long one is kept
+  if (earlier_moves > 0) {
+    EXPECT_EQ(move.abort_cause(), MoveRecord::PAUSE) << move.reason();
+    EXPECT_EQ(move.stats().throttled(), 0);
+    move = cluster_.move(guest, "b1");
+  }
+  EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
+  EXPECT_GE(move.stats().throttled(), 0.9);
+  EXPECT_EQ(guest.on("a1").quiet_stops, earlier_moves + 2);
 }
 
 TEST_F(CancelSwitchover, MoveIsAbortedAtItsFourthLatePause) {

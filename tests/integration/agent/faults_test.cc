@@ -215,6 +215,12 @@ TEST_F(Faults, HolderWithADamagedDiskIsReplacedByItsMirror) {
   EXPECT_EQ(bring("b3").crossed(), 0);
 }
 
+TEST_F(UnscrubbedFaults, MirrorServesAnIsolatedTenantsPagesToo) {
+  bring("b1", kContent, "bank");
+  cluster_.damage_vault("b1");
+  EXPECT_EQ(bring("b3", kContent, "bank").crossed(), 0);
+}
+
 TEST_F(UnscrubbedFaults, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
   bring("b1");
   cluster_.damage_vault("b1");

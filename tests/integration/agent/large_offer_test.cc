@@ -41,6 +41,15 @@ TEST_F(LargeOffers, AreGatheredFromTheOwnLogANeighbourAndTheSourceAtOnce) {
   EXPECT_EQ(cluster_.arrivals('b'), kPages);
 }
 
+// Without zstd, each offer is one pull.
+TEST_F(LargeOffers, ThatArePulledAtOnceAreKeptAndSharedFrameByFrame) {
+  cluster_.gang.set_compress(false);
+  EXPECT_EQ(bring("b1", all_).crossed(), kPages);
+  EXPECT_EQ(bring("b3", all_).found_in_rack(), kPages);
+  EXPECT_EQ(cluster_.arrivals('b'), kPages);
+  EXPECT_EQ(cluster_.resends('b'), 0);
+}
+
 TEST_F(LargeOffers, FallBackOnMirrorsHereAndElsewhereAndOnlyThenOnTheSource) {
   bring("b1", third(0));  // mirrored at the destination
   bring("b3", third(1));  // at a neighbour

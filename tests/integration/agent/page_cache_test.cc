@@ -1,4 +1,6 @@
 // Transfers that build no image, as those of domains. The test plays the move at both ends.
+#include <sys/mman.h>
+
 #include "base/memory_limit.h"
 #include "dedup/service.h"
 #include "replication/service.h"
@@ -16,7 +18,9 @@ const std::string kContent = pages_from(1, kPages);
 
 class Source : public PageSource {
  public:
-  explicit Source(const std::string& content) { write(content); }
+  explicit Source(const std::string& content) : stale_(content.size() / kPageSize) {
+    write(content);
+  }
   void write(const std::string& content) {
     stale_.set();
     memory_.write(page::members_of(stale_), as_bytes(content), page::hash_pages(as_bytes(content)));
@@ -37,14 +41,14 @@ class Source : public PageSource {
   }
 
  private:
-  BufferSink memory_{"", kPages};
-  page::PageSet stale_{kPages};
+  page::PageSet stale_;
+  BufferSink memory_{"", stale_.size()};
 };
 
 // A sink that lends its pages, as a guest's memory does.
 class Guest : public BufferSink, public dedup::ResidentMemory {
  public:
-  Guest() : BufferSink("", kPages) {}
+  explicit Guest(size_t pages) : BufferSink("", pages) {}
   std::string content() const { return std::string(as_text(bytes().span())); }
   void overwrite() const { std::ranges::fill(bytes().span(), 0); }
 
@@ -60,6 +64,17 @@ class Guest : public BufferSink, public dedup::ResidentMemory {
   const std::shared_ptr<ResidentMemory> self_{this, [](auto*) {}};
 };
 
+// Gives the same files to every cache.
+struct OneCachesFiles : dedup::CacheHolder {
+  std::set<std::string> left() const override { return {}; }
+  Task<dedup::CacheFiles> open(std::string /*gang*/) override { co_return files; }
+  void hold(const std::string& /*gang*/, const dedup::CacheFiles& /*files*/) override {}
+  void drop(const std::string& /*gang*/) override {}
+
+  dedup::CacheFiles files{std::make_shared<File>(::memfd_create("pages", MFD_CLOEXEC)),
+                          std::make_shared<File>(::memfd_create("labels", MFD_CLOEXEC))};
+};
+
 class PageCacheTest : public testing::TestWithParam<uint64_t> {
  protected:
   struct Host {
@@ -73,6 +88,7 @@ class PageCacheTest : public testing::TestWithParam<uint64_t> {
     Guest& guest;
     std::shared_ptr<PageSender> sender;
     std::shared_ptr<PageReceiver> receiver;
+    std::string ticket_key;
 
     uint64_t crossed() const { return sender->counts().crossed(); }
     void send(const std::string& content) const {
@@ -102,6 +118,7 @@ class PageCacheTest : public testing::TestWithParam<uint64_t> {
     auto& vault = forever<vault::Vault>(members_.scratch / name);
     auto& budget = forever<dedup::CacheBudget>();
     budget.own_bytes = GetParam();
+    budget.holder = &forever<OneCachesFiles>();
     auto& dedup =
         forever<dedup::Service>(vault, member, "", [] { return dedup::Residents(); }, budget);
     replication::serve(vault, member, std::bind_front(&dedup::Service::note_mirrored, &dedup));
@@ -113,11 +130,16 @@ class PageCacheTest : public testing::TestWithParam<uint64_t> {
     spawn(name, member.run());
   }
 
-  Transfer bring(const std::string& to, const std::string& content) {
+  Transfer bring(const std::string& to, const std::string& content, MoveId move_id = {}) {
+    const Transfer transfer = open(to, content, move_id);
+    transfer.send(content);
+    return transfer;
+  }
+  Transfer open(const std::string& to, const std::string& content, MoveId move_id = {}) {
     const Host& host = hosts_.at(to);
     rack::Member& from = hosts_.at("a1").member;
     auto source = std::make_unique<Source>(content);
-    Transfer transfer{*source, forever<Guest>()};
+    Transfer transfer{*source, forever<Guest>(content.size() / kPageSize)};
     const auto session = result_of(host.dedup.session("gang"));
     result_of(replication::unlock(host.vault, host.member.ledger(), "gang"));
     proto::OpenedMove& move = *members_.ledger.guests[to].mutable_move();
@@ -143,14 +165,41 @@ class PageCacheTest : public testing::TestWithParam<uint64_t> {
                                      std::make_shared<dedup::CoreTransferLog>(), context_);
     transfer.receiver =
         std::make_shared<PageReceiver>(session, transfer.guest, Keeping::kCache, to_source, "");
+    transfer.receiver->note_move(move_id);
     to_destination_->state<std::weak_ptr<PageSender>>() = transfer.sender;
     to_source->state<std::weak_ptr<PageReceiver>>() = transfer.receiver;
-    transfer.send(content);
+    transfer.ticket_key = key;
     return transfer;
   }
 
   dedup::PageCache& cache_of(const std::string& host) {
     return result_of(hosts_.at(host).dedup.session("gang"))->cache();
+  }
+  // What that host's next daemon would have, without the logs. Its present one must be idle.
+  std::shared_ptr<dedup::DedupSession> next_session_of(const std::string& name) {
+    const Host& host = hosts_.at(name);
+    const auto present = result_of(host.dedup.session("gang"));
+    result_of(present->cache().wait_for_room());
+    auto& budget = forever<dedup::CacheBudget>();
+    budget.own_bytes = kGiB;
+    budget.holder = host.budget.holder;
+    return std::make_shared<dedup::DedupSession>(
+        gang_, forever<vault::Vault>(members_.scratch / "next"), host.member, present->peers(),
+        present->arrivals_log(), budget, host.dedup.staging_disk());
+  }
+  static size_t pages_found(dedup::DedupSession& session, const std::string& content) {
+    const page::Fingerprinter fingerprinter = session.fingerprinter("", 0);
+    std::vector<page::Fingerprint> fingerprints;
+    for (const page::Hashes& hashes : page::hash_pages(as_bytes(content)))
+      fingerprints.push_back(fingerprinter(hashes.digest));
+    IndexList all(fingerprints.size());
+    std::iota(all.begin(), all.end(), 0);
+    bool damaged = false;
+    size_t found = 0;
+    for (const auto& pages : result_of(
+             session.store().read(fingerprints, all, fingerprinter, Priority::kNormal, damaged)))
+      found += pages.size();
+    return found;
   }
   static std::string patched(char value) {
     std::string content = kContent;
@@ -191,23 +240,19 @@ TEST_P(PageCacheTest, KeepsOnlyWhatCrossedAndWritesOnlyWhatDoesNotFit) {
 TEST_P(PageCacheTest, GivesBackWhatItBorrowedWhenGuestsNeedIt) {
   dedup::CacheBudget& budget = hosts_.at("b1").budget;
   auto& spare = forever<uint64_t>(kGiB);
-  auto& borrowed = forever<uint64_t>(0);
   budget.own_bytes = kPageSize;
   budget.spare_bytes = [&spare] { return spare; };
-  budget.on_borrowed = [&borrowed](uint64_t bytes) {
-    borrowed = bytes - 2 * vault::Arena::kSlabBytes;
-  };
+  const auto borrowed = [&] { return budget.held_bytes + budget.idle_bytes; };
   bring("b1", kContent).guest.overwrite();
-  EXPECT_GT(borrowed, kContent.size() / 2);
+  EXPECT_GT(borrowed(), kContent.size() / 2);
   spare = 0;
-  run_until([&] { return borrowed == 0; });
+  run_until([&] { return borrowed() == 0; });
   EXPECT_EQ(bring("b2", kContent).crossed(), 0);
 }
 
 TEST_P(PageCacheTest, SpillsEarlyOnlyIfThePlanWillNotFit) {
   dedup::CacheBudget& budget = hosts_.at("b1").budget;
   budget.spare_bytes = [] { return 4 * kGiB; };
-  budget.on_borrowed = [](uint64_t) {};
   dedup::PageCache& cache = cache_of("b1");
   proto::Intake planned;
   planned.set_memory_bytes(kGiB);
@@ -319,6 +364,110 @@ TEST_P(PageCacheTest, ACordonedHostHandsItsPagesToANeighbour) {
   run_until([&] { return !is_needed(); });
   cache_of("b1").stop();
   EXPECT_EQ(bring("b3", patched(1)).crossed(), 0);
+}
+
+TEST_P(PageCacheTest, AWithdrawnMovesPagesAreSuppliedByNeitherItsHostNorAMirror) {
+  bring("b1", kContent, MoveId{7});
+  members_.ledger.cordoned.insert("b1");  // so that its cache gets a mirror
+  hosts_.at("b1").member.permissions().renew("gang");
+  const auto session_of = [&](const char* host) {
+    return result_of(hosts_.at(host).dedup.session("gang"));
+  };
+  const auto first_page =
+      session_of("b1")->fingerprinter("", 0)(page::hash_pages(as_bytes(kContent)).at(0).digest);
+  const auto holders = [&] {
+    return std::ranges::count_if(std::array{"b1", "b2", "b3"}, [&](const char* host) {
+      return session_of(host)->store().has(first_page);
+    });
+  };
+  const std::array sessions{session_of("b2"), session_of("b3")};
+  run_until(
+      [&] { return sessions[0]->store().has(first_page) || sessions[1]->store().has(first_page); });
+  EXPECT_EQ(holders(), 2);
+
+  proto::Gang::Withdrawal withdrawal;
+  withdrawal.set_move(7);
+  withdrawal.set_destination("b1");
+  for (const char* host : {"b1", "b2", "b3"}) session_of(host)->withdraw(withdrawal);
+  EXPECT_EQ(holders(), 0);
+  EXPECT_EQ(bring("b3", kContent).crossed(), kPages);
+}
+
+TEST_P(PageCacheTest, AWithdrawalLeavesOtherMovesPages) {
+  bring("b1", kContent, MoveId{7});
+  const std::string other = pages_from(5000, kPages);
+  bring("b1", other, MoveId{8}).guest.overwrite();
+  proto::Gang::Withdrawal withdrawal;
+  withdrawal.set_move(7);
+  withdrawal.set_destination("b1");
+  result_of(hosts_.at("b1").dedup.session("gang"))->withdraw(withdrawal);
+  EXPECT_EQ(bring("b3", other).crossed(), 0);
+}
+
+TEST_P(PageCacheTest, TheNextDaemonFindsWhatHadNotSpilled) {
+  bring("b1", kContent).send(patched(1));
+  if (GetParam() < kContent.size()) {
+    hosts_.at("b1").budget.own_bytes = 0;
+    const dedup::PageCache& cache = cache_of("b1");
+    run_until([&] { return cache.has_spilled_all(); });
+  }
+  const auto next = next_session_of("b1");
+  result_of(next->start({}));
+  for (const std::string& content : {kContent, patched(1)})
+    EXPECT_EQ(pages_found(*next, content), GetParam() < kContent.size() ? 0 : kPages);
+}
+
+TEST_P(PageCacheTest, TheNextDaemonBelievesNoTornPage) {
+  hosts_.at("b1").budget.own_bytes = kGiB;
+  bring("b1", kContent);
+  const auto& files = static_cast<OneCachesFiles*>(hosts_.at("b1").budget.holder)->files;
+  files.pages->write_at(1000, as_bytes("torn"));
+  const auto next = next_session_of("b1");
+  result_of(next->start({}));
+  EXPECT_LT(pages_found(*next, kContent), kPages);
+  EXPECT_GE(pages_found(*next, kContent), kPages - vault::kMaxPagesInFrame);
+}
+
+TEST_P(PageCacheTest, TheNextDaemonSuppliesNoPageOfAWithdrawnMove) {
+  hosts_.at("b1").budget.own_bytes = kGiB;
+  bring("b1", kContent, MoveId{7});
+  proto::Gang::Withdrawal withdrawal;
+  withdrawal.set_move(7);
+  withdrawal.set_destination("b1");
+  for (const bool is_told_first : {false, true}) {
+    const auto next = next_session_of("b1");
+    if (is_told_first) next->withdraw(withdrawal);
+    result_of(next->start({}));
+    EXPECT_EQ(pages_found(*next, kContent), is_told_first ? 0 : kPages);
+    next->withdraw(withdrawal);
+    EXPECT_EQ(pages_found(*next, kContent), 0);
+  }
+}
+
+TEST_P(PageCacheTest, TheRecordOfACrossingWaitsOnlyIfAnotherHasJustGone) {
+  bring("b1", kContent);
+  const auto session = result_of(hosts_.at("b1").dedup.session("gang"));
+  const auto records = std::make_shared<dedup::RecordWriter>(session->writer());
+  const vault::Log& log = *session->writer()->log();
+  const size_t before = log.frames_put();
+  records->add({1, vault::Origin::kCore, dedup::share_fingerprints({1, 2, 3})}, {});
+  EXPECT_EQ(log.frames_put(), before + 1);
+}
+
+TEST_P(PageCacheTest, TheLargestOfferIsGatheredFromThisHostOrANeighbour) {
+  const std::string content = pages_from(1, kMaxPagesInOffer);
+  bring("b1", content).guest.overwrite();
+  for (const std::string host : {"b2", "b1"}) {
+    const Transfer transfer = open(host, content);
+    const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(), "");
+    const OfferNamer namer{transfer.source.table(), fingerprinter, 0, transfer.ticket_key,
+                           page::Prover(fingerprinter, "a1", host)};
+    NamedPages named = namer.name(page::members_of(transfer.source.stale()));
+    named.offer.set_fingerprints(write_fingerprints(named.fingerprints, gang_.fingerprint_bytes()));
+    const proto::Accepted accepted = result_of(transfer.receiver->accept(named.offer));
+    EXPECT_EQ(accepted.found_on_host() + accepted.found_in_rack(), kMaxPagesInOffer);
+    EXPECT_THAT(differing_pages(transfer.guest.content(), content), testing::IsEmpty());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, PageCacheTest, testing::Values(kGiB, 16 * kPageSize));

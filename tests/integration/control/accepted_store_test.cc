@@ -1,5 +1,6 @@
 // No mark ends the wait for a lost store's hosts, unless it is of a later moment.
-#include "control/requests/accepted_store.h"
+#include "control/fleet/accepted_store.h"
+#include "control/restore/accept_store.h"
 
 #include "fixture.h"
 #include "ledger/server/disputes.h"
@@ -43,7 +44,7 @@ class AcceptedStoreTest : public CoordinatorTest {
     api::AcceptStore request;
     request.set_no_hosts_missing(no_hosts_missing);
     request.set_store_id(fmt::format("{:016x}", ledger().lineage.latest().store()));
-    const api::AcceptedStore accepted = co_await cluster_api().accept_store(request, "ada");
+    const api::AcceptedStore accepted = co_await accept_store(coordinator(), request, "ada");
     for (const std::string& host : accepted.hosts()) {
       const etcd::Transaction erase{.writes = {{ledger().disputes.key(host), std::nullopt}}};
       co_await store_.etcd().transact(erase, 60s);

@@ -1,8 +1,8 @@
 // Requests that once succeeded without doing what they said, or that went by a damaged record.
 #include <gmock/gmock.h>
 
+#include "control/coordinator/reconciler.h"
 #include "control/drain/report.h"
-#include "control/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -148,11 +148,44 @@ TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
     stricter[3].add_to("r2");
     stricter[4].set_cpu_cores(1);
     for (const auto& each : stricter) EXPECT_EQ(co_await failure_of(start(each)), Error::kConflict);
+    std::vector<api::DrainRequest> looser(4, request("r1"));
+    looser[0].set_cap_bits_per_second(2 * kDefaultCap);
+    looser[1].set_max_pause_us(2 * open.max_pause_us());
+    looser[2].set_compress(false);
+    looser[3].set_dedup(proto::Gang::OFF);
+    for (const auto& each : looser) EXPECT_EQ(co_await failure_of(start(each)), Error::kConflict);
     api::DrainRequest same = request("r1");
     same.set_cap_bits_per_second(kDefaultCap);
     EXPECT_EQ((co_await start(same)).id(), open.id());
     racks_->hold_moves = false;
     co_await finish(open);
+  });
+}
+
+TEST_F(AnswersTest, RunningTotalsIncludeOpenMoves) {
+  test([&]() -> Task<> {
+    racks_->progress.set_wire_bytes(1000);
+    racks_->progress.set_slowdown(0.5);
+    const api::Drain open = co_await start_held(request("r1-h01", "r2"));
+    const auto progress = [&] { return drain_api().report(open.id()).drain(); };
+    co_await eventually([&] { return progress().savings().wire_bytes() > 0; });
+    EXPECT_EQ(progress().savings().wire_bytes(), progress().savings().open_bytes());
+    EXPECT_EQ(progress().savings().wire_bytes() % 1000, 0);
+    EXPECT_EQ(progress().worst_slowdown(), 0.5);
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(open)).savings().open_bytes(), 0);
+  });
+}
+
+TEST_F(AnswersTest, ARefusalNamesWhatHoldsUpEachHost) {
+  test([&]() -> Task<> {
+    for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_disk(host, kMiB);
+    co_await go_away("r2-h03");
+    while ((co_await cluster_api().status()).hosts(3).disk_free_bytes() > kGiB) co_await sleep(5ms);
+    const api::Plan plan = co_await drain_api().plan_drain(request("r1-h01", "r2"), "ada");
+    EXPECT_EQ(plan.moves(0).refused(),
+              "every host with memory for it is held up: r2-h01 (and 1 more) is short of disk for "
+              "its pages, or a neighbour that mirrors them is; r2-h03 is unreachable");
   });
 }
 

@@ -2,7 +2,7 @@
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {

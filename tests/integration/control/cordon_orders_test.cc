@@ -1,8 +1,8 @@
 // Two administrators work at random on the real coordinator, which changes now and then.
-// tests/unit/ledger/cordons_test.cc explores every order, but of the rules alone.
+// tests/unit/ledger/holds_test.cc explores every order, but of the rules alone.
 #include <random>
 
-#include "control/requests/roll_api.h"
+#include "control/roll/roll_api.h"
 #include "fixture.h"
 
 namespace gangway::control {

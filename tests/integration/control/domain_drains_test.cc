@@ -1,4 +1,4 @@
-#include "control/drain/planner.h"
+#include "control/plan/planner.h"
 #include "control/requests/staging_api.h"
 #include "domains_fixture.h"
 #include "proto/definitions.pb.h"
@@ -137,10 +137,35 @@ TEST_F(DomainDrainsTest, ADomainFollowsItsStagedPagesIntoARackWithOneUncordonedH
   });
 }
 
+TEST_F(DomainsTest, ARefusalSaysWhoHasCordonedTheDestinationAndWhy) {
+  test([&]() -> Task<> {
+    const auto refusal = [&](std::string to) -> Task<std::string> {
+      co_return (co_await drain_api().plan_drain(request("r3", to))).moves().at(0).refused();
+    };
+    api::Cordon asked;
+    asked.add_places(kDestination);
+    asked.set_cordoned(true);
+    asked.set_reason("bad {fan}");
+    co_await cluster_api().cordon(asked, "bob");
+    EXPECT_EQ(co_await refusal(kDestination),
+              "no permitted host can take it: r2-h02 is cordoned by bob: bad {fan}");
+    for (const auto* host : {"r2-h01", "r2-h03"}) co_await cordon(host);
+    EXPECT_THAT(co_await refusal("r2"),
+                testing::EndsWith(": each host of r2 is cordoned; r2-h01 is cordoned by ada"));
+    co_await cordon("r2");
+    EXPECT_THAT(co_await refusal("r2"), testing::EndsWith("it: r2 is cordoned by ada"));
+    EXPECT_THAT(co_await refusal(kDestination),
+                testing::EndsWith("r2-h02 is cordoned by ada (with r2), and by bob: bad {fan}"));
+  });
+}
+
 TEST_F(DomainsTest, ADomainIsNotRefusedForWantOfReplicas) {
   test([&]() -> Task<> {
+    co_await cordon("r1");
     co_await cordon("r2");
-    const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r2"));
+    api::DrainRequest anywhere = request("r3", "r2");
+    anywhere.clear_to();
+    const api::Plan plan = co_await drain_api().plan_drain(anywhere);
     EXPECT_THAT(plan.moves(), testing::ElementsAre(testing::Property(
                                   &api::PlannedMove::refused,
                                   "no permitted rack has an uncordoned host with libvirt")));

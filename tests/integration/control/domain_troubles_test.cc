@@ -1,6 +1,7 @@
 // Domains whose moves a lost host or a lost store has left open.
-#include "control/controllers/record_gc.h"
+#include "control/coordinator/record_gc.h"
 #include "domains_fixture.h"
+#include "ledger/rules/handover.h"
 
 namespace gangway::control {
 namespace {
@@ -36,6 +37,23 @@ TEST_F(DomainsTest, ConfirmOffReturnsTheDomainOfALostWinner) {
     EXPECT_THAT(racks_->libvirt(kDestination).domains, IsEmpty());
     co_await gc_records(cluster());
     co_await eventually([&] { return cluster().records.moves_of(started.id()).empty(); });
+  });
+}
+
+TEST_F(DomainsTest, TheEmptyCopyOfALostSourcesMoveIsNotSaidToRun) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = racks_->hold_settling = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    racks_->start_domain(kDestination, "web", 1, kGuest);
+    auto& copy = racks_->libvirt(kDestination).domains.begin()->second;
+    copy.set_state(proto::Inventory::Domain::ARRIVING);
+    co_await go_away(kSource);
+    co_await confirm_off(kSource);
+    co_await await_advice("it went down with " + kSource);
+    co_await look_at(kDestination);
+    EXPECT_THAT(vm().last_error(), testing::EndsWith("settle web --on " + kDestination + "`"));
+    EXPECT_FALSE(cluster().inventory.silent_hosts().contains(kDestination));
   });
 }
 
@@ -158,6 +176,10 @@ TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
     const api::Drain started = co_await start(request("r3", "r2"));
     co_await eventually([&] { return racks_->moving() == 1; });
     co_await go_away(kSource);
+    EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict) << "its move waits";
+    // A real destination does this once it has waited in vain.
+    co_await racks_->ledger_of(kDestination)
+        .change(ledger::abort_request("web", MoveId{guest("web").move().id()}, "lost the source"));
     co_await eventually([&] { return events("stranded") == 1; });
     EXPECT_THAT(vm().last_error(), HasSubstr("gangway host confirm-off " + kSource));
     EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);

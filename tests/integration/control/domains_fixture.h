@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "control/requests/domain_api.h"
 #include "fixture.h"
 

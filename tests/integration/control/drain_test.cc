@@ -153,6 +153,48 @@ TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
       "giants");
 }
 
+TEST_F(DrainTest, AGroupsLimitOnSlowdownReplacesTheDrainsAndAGuestThatIsTooFastIsTriedTwice) {
+  test(
+      [&]() -> Task<> {
+        double limit = 0.3;
+        int attempts = 0;
+        racks_->objection = [&](const proto::MoveOrder& order) {
+          EXPECT_TRUE(order.has_max_slowdown() && order.max_slowdown() == limit);
+          const bool is_too_fast = order.guest() == "r1-h01-g01";
+          attempts += is_too_fast;
+          return is_too_fast ? std::optional(MoveRecord::SLOWDOWN) : std::nullopt;
+        };
+        api::DrainRequest limited = request("r1-h01");
+        limited.set_max_slowdown(limit);
+        EXPECT_EQ((co_await finish(co_await start(limited))).moves().refused(), 1);
+        EXPECT_EQ(attempts, 2);
+
+        proto::GroupRecord group;
+        group.set_name("giants");
+        group.set_max_slowdown(1.5);
+        EXPECT_EQ(co_await failure_of(cluster_api().set_group(group, "ada")), Error::kInvalid);
+        group.set_max_slowdown(limit = 0);
+        co_await cluster_api().set_group(group, "ada");
+        limited.set_places(0, "r1-h02");
+        EXPECT_EQ((co_await finish(co_await start(limited))).result(), DrainRecord::DRAINED);
+      },
+      "giants");
+}
+
+TEST_F(DrainTest, GuestsGoOnlyToTheHostsThatAreNamedEvenIfThoseAreSlowOrFull) {
+  test([&]() -> Task<> {
+    racks_->set_slow("r2-h02");
+    api::DrainRequest named = request("r1", "r2-h02");
+    const api::Drain done = co_await finish(co_await start(named));
+    EXPECT_EQ(done.to(0), "r2-h02");
+    EXPECT_EQ(done.moves().refused(), 6);
+    EXPECT_EQ(guests_in("r2-h02"), 6);
+    named.add_to("r3");
+    EXPECT_EQ((co_await finish(co_await start(named))).result(), DrainRecord::DRAINED);
+    EXPECT_EQ(guests_in("r3"), 6);
+  });
+}
+
 TEST_F(DrainTest, AGuestWhosePauseCannotFitIsNamedAndRefusedWithoutAnAttempt) {
   test([&]() -> Task<> {
     racks_->min_pauses = {{"r1-h01-g01", 400ms}, {"r1-h01-g02", 400ms}};
@@ -220,6 +262,7 @@ TEST_F(DrainTest, TriesAnotherRackWhenSeveralHostsOfOneHaveFailed) {
   test([&]() -> Task<> {
     co_await racks_->add_rack("r0", 12, 8 * kHost);
     co_await racks_->add_guests("r0", 4, kGuest);  // whose pages make it the cheapest
+    co_await control_->ledger.cache.catch_up();
     co_await eventually([&] { return racks_->cap("r0") > 0; });
     std::map<std::string, int> failures;
     racks_->objection =
@@ -242,6 +285,17 @@ TEST_F(DrainTest, ADryRunWaitsForHostsThatAreHashing) {
     const api::Plan plan = co_await drain_api().plan_drain(request("r1", "r2"));
     EXPECT_EQ(plan.unsurveyed(), 0);
     EXPECT_EQ(plan.core_bytes(), fresh.core_bytes());
+  });
+}
+
+TEST_F(DrainTest, AShortDrainIntoOneRackDoesNotWaitForHashing) {
+  test([&]() -> Task<> {
+    constexpr int kNever = 1'000'000;
+    racks_->surveys_until_hashed = kNever;
+    api::DrainRequest fast = request("r1-h01", "r2");
+    fast.set_cap_bits_per_second(100'000'000'000);
+    EXPECT_EQ((co_await finish(co_await start(fast))).result(), DrainRecord::DRAINED);
+    EXPECT_LT(kNever - racks_->surveys_until_hashed, 30);  // it asks again every few seconds
   });
 }
 

@@ -1,5 +1,5 @@
 // What a cordon keeps from a host besides guests, and what is known of a host after its drain.
-#include "control/requests/roll_api.h"
+#include "control/roll/roll_api.h"
 #include "domains_fixture.h"
 
 namespace gangway::control {

@@ -1,4 +1,5 @@
 // What the coordinator makes of the hosts' inventories.
+#include "control/requests/vm_queries.h"
 #include "domains_fixture.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/questions.h"
@@ -20,6 +21,39 @@ TEST_F(DomainsTest, ADomainIsListedAndTakesRoomWithoutARecord) {
     racks_->libvirt(kSource).domains.clear();
     co_await eventually([&] { return vm().name().empty(); });
     EXPECT_EQ(cluster().free_memory(kSource), kHost);
+  });
+}
+
+TEST_F(DomainsTest, ALabelIsListedWithoutAReportFromTheRacksLeader) {
+  test([&]() -> Task<> {
+    co_await racks_->listen_for_settle(kSource);
+    co_await eventually(
+        [&] { return !cluster().ledger.hosts.find(kSource)->address().ends_with(":1"); });
+    racks_->only_moves_change_domains = true;
+    racks_->router_of(kSource).on<proto::LabelDomain>(
+        net::Allow::kControl, [&](auto& labels, net::Call&) -> Task<proto::Done> {
+          auto& domain = racks_->libvirt(kSource).domains.begin()->second;
+          domain.mutable_definition()->set_group(labels.group());
+          co_return proto::Done();
+        });
+    api::LabelVm asked;
+    asked.set_name("web");
+    asked.set_group("db");
+    const api::VmList labelled = co_await DomainApi(coordinator()).label(asked, "ada");
+    EXPECT_EQ(labelled.vms(0).group(), "db");
+  });
+}
+
+TEST_F(DomainsTest, AHostWhoseRecordIsUnreadableIsCalledSilentAndItsDomainsStayListed) {
+  test([&]() -> Task<> {
+    co_await eventually([&] { return !cluster().rosters.of(kSource).active().empty(); });
+    co_await store_.put(control_->ledger.hosts.key(kSource), "\xff\xff");
+    co_await eventually([&] { return cluster().inventory.listing(kSource).domains.empty(); });
+    EXPECT_EQ(vm().state(), "unknown");
+    EXPECT_EQ(vm().host(), kSource);
+    api::ListVms in_its_rack;
+    in_its_rack.set_on("r3");
+    EXPECT_THAT(list_matching(cluster(), in_its_rack).silent_hosts(), ElementsAre(kSource));
   });
 }
 

@@ -1,11 +1,11 @@
-// A drain names the domains that go down while it runs.
-#include "control/controllers/record_gc.h"
+// Domains that go down are named: by the drain that is open, and in lists until they run again.
 #include "domains_fixture.h"
 
 namespace gangway::control {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 MATCHER_P3(IsLoss, guest, host, runs_on, "") {
@@ -17,15 +17,51 @@ class LossesTest : public DomainsTest {
   Task<api::Drain> start_without_moves() {
     racks_->set_slow(kSource);
     const api::Drain started = co_await start(request("r3", "r2"));
-    co_await stored(started, 1);
+    co_await stored(1);
     co_return started;
   }
-  Task<> stored(api::Drain drain, int domains) {
+  Task<> stored(int domains, std::string host = kSource) {
     co_await eventually([&] {
-      const proto::Roster* roster = cluster().records.rosters.find(drain.id() + "." + kSource);
+      const proto::Roster* roster = cluster().records.rosters.find(host);
       return roster != nullptr && roster->active_size() == domains;
     });
   }
+  Task<> lose(std::string host) {
+    co_await go_away(host);
+    co_await confirm_off(host);
+  }
+  Task<> depose_and_load() {
+    co_await depose();
+    co_await cluster().await_polled();
+  }
+  Task<api::Empty> forget(const std::string& name, uint64_t request_id = 0) {
+    api::ForgetVms names;
+    names.set_request_id(request_id);
+    names.add_names(name);
+    co_return co_await DomainApi(coordinator()).forget(names, "ada");
+  }
+  Task<uint32_t> counted_as(std::string state) {
+    const api::Status status = co_await cluster_api().status();
+    co_return status.guests().contains(state) ? status.guests().at(state) : 0;
+  }
+  // web has moved to kDestination, and the drain waits for db, whose host starts no move.
+  Task<api::Drain> start_with_one_moved() {
+    co_await racks_->add_libvirt(kOther);
+    racks_->start_domain(kOther, "db", 2, kGuest);
+    racks_->set_slow(kOther);
+    co_await eventually([&] { return vm("db").host() == kOther; });
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] {
+      return progress(started).moves().committed() == 1 &&
+             cluster().records.unsettled_hosts().empty();
+    });
+    co_return started;
+  }
+  api::Drain progress(const api::Drain& drain) {
+    return coordinator().reconciler()->progress(drain.id());
+  }
+
+  inline static const std::string kOther = "r3-h03";
 };
 
 TEST_F(LossesTest, ANewCoordinatorNamesADomainThatItHasNeverSeen) {
@@ -38,8 +74,6 @@ TEST_F(LossesTest, ANewCoordinatorNamesADomainThatItHasNeverSeen) {
     EXPECT_THAT(ended.lost(), ElementsAre(IsLoss("web", kSource, "")));
     EXPECT_EQ(ended.moves().lost(), 1);
     EXPECT_THAT((co_await drain("r3")).lost(), IsEmpty());
-    co_await gc_records(cluster());
-    co_await eventually([&] { return cluster().records.rosters.all().empty(); });
   });
 }
 
@@ -47,9 +81,9 @@ TEST_F(LossesTest, ADomainThatItsUserHasStoppedIsNotLost) {
   test([&]() -> Task<> {
     const api::Drain started = co_await start_without_moves();
     racks_->start_domain(kSource, "db", 2, kGuest);
-    co_await stored(started, 2);
+    co_await stored(2);
     racks_->libvirt(kSource).domains.erase(SimulatedRacks::uuid(1));
-    co_await stored(started, 1);
+    co_await stored(1);
     co_await go_away(kSource);
     co_await depose();
     co_await confirm_off(kSource);
@@ -61,7 +95,7 @@ TEST_F(LossesTest, ADomainThatRunsAgainIsNamedButNotCounted) {
   test([&]() -> Task<> {
     const api::Drain started = co_await start_without_moves();
     racks_->start_domain(kSource, "db", 2, kGuest);
-    co_await stored(started, 2);
+    co_await stored(2);
     co_await racks_->reboot(kSource);
     co_await eventually(
         [&] { return coordinator().reconciler()->progress(started.id()).lost_size() == 2; });
@@ -77,11 +111,158 @@ TEST_F(LossesTest, ADomainThatRunsAgainIsNamedButNotCounted) {
 
 TEST_F(LossesTest, AHostThatHasNeverListedItsDomainsIsNamed) {
   test([&]() -> Task<> {
+    co_await stored(1);
     co_await go_away(kSource);
+    co_await store_.put(cluster().records.rosters.key(kSource), "");  // as just after an upgrade
+    co_await coordinator().catch_up();
     co_await depose();
     const api::Drain started = co_await start_without_moves();
     co_await confirm_off(kSource);
     EXPECT_THAT((co_await finish(started)).lost(), ElementsAre(IsLoss("", kSource, "")));
+  });
+}
+
+TEST_F(LossesTest, ADeadHostsDomainStaysListedUntilItRunsAgain) {
+  test([&]() -> Task<> {
+    co_await lose(kSource);
+    const api::EventList log = cluster_api().list_events({});
+    EXPECT_EQ(log.events().rbegin()->kind(), "down");
+    EXPECT_THAT(log.events().rbegin()->text(), HasSubstr("went down with it: web"));
+    for (int term = 0; term < 2; ++term) {
+      EXPECT_EQ(vm().state(), "stopped");
+      EXPECT_EQ(vm().host(), kSource);
+      EXPECT_EQ(co_await counted_as("stopped"), 1);
+      co_await depose_and_load();
+    }
+    EXPECT_EQ(events("down"), 1);
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await eventually([&] { return cluster().rosters.of(kSource).lost().empty(); });
+    EXPECT_EQ(vm().state(), "running");
+    racks_->libvirt(kThird).domains.clear();  // its user stops it
+    co_await eventually([&] { return vm().name().empty(); });
+  });
+}
+
+TEST_F(LossesTest, ANewCoordinatorListsASilentHostsDomainAsUnknown) {
+  test([&]() -> Task<> {
+    co_await stored(1);
+    co_await go_away(kSource);
+    co_await depose_and_load();
+    EXPECT_EQ(vm().state(), "unknown");
+    EXPECT_EQ(co_await failure_of(forget("web")), Error::kConflict);
+    co_await confirm_off(kSource);
+    EXPECT_EQ(vm().state(), "stopped");
+    co_await forget("web");
+    EXPECT_EQ(co_await counted_as("stopped"), 0);
+    co_await depose_and_load();
+    EXPECT_EQ(vm().name(), "");
+  });
+}
+
+class ResentForgetTest : public LossesTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(OfTheSameDomainOrANamesake, ResentForgetTest, testing::Values(1, 2));
+
+TEST_P(ResentForgetTest, ItLeavesALaterLossInTheList) {
+  test([&]() -> Task<> {
+    co_await lose(kSource);
+    co_await forget("web", 7);
+    racks_->start_domain(kThird, "web", GetParam(), kGuest);
+    co_await stored(1, kThird);
+    co_await lose(kThird);
+    EXPECT_EQ(vm().state(), "stopped");
+    co_await forget("web", 7);
+    EXPECT_EQ(vm().state(), "stopped");
+    co_await forget("web", 8);
+    EXPECT_EQ(vm().name(), "");
+  });
+}
+
+TEST_F(LossesTest, ADomainThatHasSinceRunElsewhereDoesNotGoDownWithASilentHost) {
+  test([&]() -> Task<> {
+    co_await stored(1);
+    co_await go_away(kSource);
+    co_await depose_and_load();
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await stored(1, kThird);
+    racks_->libvirt(kThird).domains.clear();
+    co_await stored(0, kThird);
+    co_await confirm_off(kSource);
+    EXPECT_EQ(vm().name(), "");
+  });
+}
+
+TEST_F(LossesTest, ADomainThatIsDownLeavesTheListWhenItIsUndefined) {
+  test([&]() -> Task<> {
+    co_await lose(kSource);
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    racks_->libvirt(kThird).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);
+    co_await await_advice("`virsh start` on " + kThird);
+    EXPECT_EQ(vm().state(), "stopped");
+    cluster().rosters.step({.hosts = {kSource}});
+    racks_->libvirt(kThird).domains.clear();
+    co_await eventually([&] { return vm().name().empty(); });
+  });
+}
+
+TEST_F(LossesTest, ADomainThatItsMoveHasLeftShutOffStaysListed) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    co_await lose(kDestination);
+    co_await finish(started);
+    co_await depose_and_load();
+    EXPECT_EQ(vm().state(), "stopped");
+    EXPECT_EQ(vm().host(), kSource);
+    EXPECT_EQ(co_await counted_as("stopped"), 1);
+  });
+}
+
+TEST_F(LossesTest, TheRostersOfADrainsHostsAreWrittenOnlyAfterItsEnd) {
+  test([&]() -> Task<> {
+    co_await stored(1);
+    co_await stored(0, kDestination);
+    const api::Drain started = co_await start_with_one_moved();
+    EXPECT_EQ(cluster().records.rosters.find(kDestination)->active_size(), 0);
+    co_await go_away(kDestination);
+    co_await depose_and_load();
+    EXPECT_EQ(vm().state(), "unknown");
+    EXPECT_EQ(vm().host(), kDestination);
+    racks_->set_away(kDestination, false);
+    racks_->libvirt(kOther).domains.clear();
+    co_await finish(started);
+    co_await stored(0);
+    co_await stored(1, kDestination);
+  });
+}
+
+TEST_F(LossesTest, ADrainWaitsForADestinationThatHasJustFallenSilent) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_with_one_moved();
+    racks_->set_still_listed(kDestination, true);
+    racks_->set_away(kDestination, true);
+    racks_->libvirt(kOther).domains.clear();
+    co_await eventually([&] {
+      return progress(started).waiting_for().starts_with(kDestination + ", which has taken web") ||
+             progress(started).state() == proto::DrainRecord::FINISHED;
+    });
+    EXPECT_THAT(progress(started).unknown(), ElementsAre(IsLoss("web", kDestination, "")));
+    racks_->set_away(kDestination, false);
+    EXPECT_EQ((co_await finish(started)).moves().unknown(), 0);
+  });
+}
+
+TEST_F(LossesTest, ADrainThatEndsBesideASilentDestinationNamesItsDomain) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_with_one_moved();
+    co_await go_away(kDestination);
+    api::UpdateDrain cancel;
+    cancel.set_id(started.id());
+    cancel.set_action(api::UpdateDrain::CANCEL);
+    co_await drain_api().update_drain(cancel, "ada");
+    const api::Drain ended = co_await finish(started);
+    EXPECT_THAT(ended.unknown(), ElementsAre(IsLoss("web", kDestination, "")));
+    EXPECT_EQ(ended.moves().unknown(), 1);
   });
 }
 

@@ -1,7 +1,7 @@
 // An unreadable record is not an absent one, and a silent host holds up only what needs it.
 #include <gmock/gmock.h>
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -107,7 +107,7 @@ TEST_F(MissingAnswersTest, AGuestThatWasNeverReadMayBeOfAnyGroupThatHasRules) {
 TEST_F(MissingAnswersTest, ADrainSaysThatItsCountsMayLackAnUnreadableMove) {
   test([&]() -> Task<> {
     co_await drain("r1-h01");
-    co_await damage(ledger().moves.key(ledger().moves.all().begin()->first));
+    co_await damage(ledger().moves.key(ledger().moves.readable().begin()->first));
     EXPECT_EQ((co_await drain("r1-h02", "r2")).moves().unreadable(), 0);  // that was another's
     co_await damage(ledger().moves.key("0000000000000001"));
     EXPECT_EQ((co_await drain("r1-h03", "r3")).moves().unreadable(), 1);
@@ -127,12 +127,12 @@ TEST_F(MissingAnswersTest, AnUnreadableLastEventKeepsItsNumber) {
   test([&]() -> Task<> {
     const auto& log = coordinator().records().events;
     co_await cordon("r2-h01");
-    const std::string last = log.all().rbegin()->first;
+    const std::string last = log.readable().rbegin()->first;
     co_await damage(log.key(last));
     co_await depose();
     co_await cordon("r2-h02");
     EXPECT_TRUE(log.unreadable().contains(last));
-    EXPECT_GT(log.all().rbegin()->first, last);
+    EXPECT_GT(log.readable().rbegin()->first, last);
   });
 }
 
@@ -277,7 +277,8 @@ TEST_F(MissingAnswersTest, ResendsAreCountedThoughADestinationsRecordIsUnreadabl
   test([&]() -> Task<> {
     racks_->set_slow("r1-h03");  // so the drain stays open
     const api::Drain started = co_await start(request("r1", "r2"));
-    co_await eventually([&] { return ledger().moves.all().size() >= 8 && guests_in("r2") == 8; });
+    co_await eventually(
+        [&] { return ledger().moves.readable().size() >= 8 && guests_in("r2") == 8; });
     co_await damage(ledger().hosts.key(guest("r1-h01-g01").owner()));
     api::UpdateDrain cancel;
     cancel.set_action(api::UpdateDrain::CANCEL);

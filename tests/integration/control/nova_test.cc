@@ -1,12 +1,11 @@
-#include <gtest/gtest-spi.h>
-
-#include "agent/nova/claims.h"
-#include "control/controllers/record_gc.h"
-#include "control/nova/hooks.h"
 #include "control/nova/nova.h"
-#include "control/reconciler.h"
+#include "agent/nova/claims.h"
+#include "control/coordinator/reconciler.h"
+#include "control/coordinator/record_gc.h"
+#include "control/nova/hooks.h"
 #include "fixture.h"
 #include "ledger/rules/domains.h"
+#include "proto/nova_scheduler.pb.h"
 #include "support/mock_openstack.h"
 
 namespace gangway::control {
@@ -67,6 +66,14 @@ class NovaTest : public CoordinatorTest {
           *asked = {request, host, asked->count + 1};
           co_return proto::Done();
         });
+    router.on<proto::AskNovaScheduler>(
+        net::Allow::kControl, [this](auto& request, auto&) -> Task<proto::NovaSchedulerAnswer> {
+          if (++questions_, is_scheduler_down_) throw Error(Error::kUnknown, "no answer");
+          proto::NovaSchedulerAnswer answer;
+          answer.set_accepts_any(!std::ranges::all_of(
+              request.hosts(), [&](auto& each) { return refusing_.contains(each); }));
+          co_return answer;
+        });
   }
 
   // What Nova and the source's driver do about one migration.
@@ -78,6 +85,11 @@ class NovaTest : public CoordinatorTest {
       instance.server.task.clear();
       instance.migrations.back().status = status;
     };
+    if (std::exchange(fails_in_conductor_, false)) {
+      instance.server.status = "ERROR";
+      instance.migrations.back().is_scheduled = false;
+      co_return end("error");
+    }
     if (refusing_.contains(instance.destination)) co_return end("error");
     co_await eventually([&] { return !holds_preparation_; });
     EXPECT_TRUE(co_await claims_.bind(uuid, id, instance.destination));
@@ -130,6 +142,8 @@ class NovaTest : public CoordinatorTest {
   std::shared_ptr<Asked> to_finish_ = std::make_shared<Asked>();
   std::shared_ptr<int> migrating_ = std::make_shared<int>();
   Names refusing_;
+  int questions_ = 0;  // to the scheduler
+  bool is_scheduler_down_ = false, fails_in_conductor_ = false;
   bool holds_preparation_ = false, holds_completion_ = false, is_driver_dead_ = false;
 };
 
@@ -401,21 +415,54 @@ TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
   });
 }
 
-// The expectation fails: see docs/known-issues.md.
-TEST_F(NovaTest, KnownIssuePlansIgnoreSoftGroups) {
-  test(2, [&]() -> Task<> {
-    mock_.groups = {{"db", "soft-affinity", 1, {kUuid, SimulatedRacks::uuid(2)}}};
-    const auto fates = co_await plan();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*fates.begin(), *fates.rbegin()), kSecond);
+TEST_F(NovaTest, PlansFollowSoftGroupsWhereThereIsRoom) {
+  test(4, [&]() -> Task<> {
+    const auto places = [&](const char* policy, int one, int other) -> Task<size_t> {
+      mock_.groups = {{"db", policy, 1, {SimulatedRacks::uuid(one), SimulatedRacks::uuid(other)}}};
+      co_await examine_nova(cluster());
+      const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r2"));
+      Names hosts;
+      for (const auto& move : plan.moves()) {
+        EXPECT_EQ(move.refused(), "");
+        if (has(mock_.groups[0].members, SimulatedRacks::uuid(move.guest()[1] - '0')))
+          hosts.insert(move.destination());
+      }
+      co_return hosts.size();
+    };
+    for (const int other : {2, 3, 4}) {
+      EXPECT_EQ(co_await places("soft-affinity", 1, other), 1);
+      EXPECT_EQ(co_await places("soft-anti-affinity", 1, other), 2);
+    }
+    mock_.vcpus[in_nova(kFirst)] = 0;
+    EXPECT_EQ(co_await places("soft-anti-affinity", 1, 2), 1);
   });
 }
 
-TEST_F(NovaTest, KnownIssueADryRunPlansForAHostThatTheSchedulerRefuses) {
-  test(1, [&]() -> Task<> {
+TEST_F(NovaTest, ADryRunPlansOnlyForHostsThatTheSchedulerAccepts) {
+  test(2, [&]() -> Task<> {
+    using testing::Each;
+    refusing_ = {in_nova(kFirst)};
+    EXPECT_THAT(co_await plan(), Each(kSecond));
     refusing_ = {in_nova(kFirst), in_nova(kSecond)};
-    const std::string fate = *(co_await plan()).begin();
-    const bool is_planned = fate == kFirst || fate == kSecond;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_planned), "is_planned");
+    EXPECT_THAT(co_await plan(), Each(HasSubstr("is refused by Nova's scheduler")));
+    EXPECT_TRUE(instance().migrations.empty());
+
+    is_scheduler_down_ = true;
+    const api::Plan unjudged = co_await drain_api().plan_drain(request("r3", "r2"));
+    EXPECT_EQ(unjudged.unasked_instances(), 2);
+    EXPECT_EQ(unjudged.moves(0).refused(), "");
+  });
+}
+
+TEST_F(NovaTest, AnErrorOfNovasConductorIsUndoneAndTheInstanceMoves) {
+  test(1, [&]() -> Task<> {
+    fails_in_conductor_ = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return to_finish_->count > 0; });
+    EXPECT_FALSE(to_finish_->request.has_moved());
+    instance().server.status = "ACTIVE";
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+    EXPECT_EQ(instance().migrations.size(), 2);
   });
 }
 
@@ -454,6 +501,9 @@ TEST_F(NovaTest, ARefusalCountsForAllHostsOfTheSameAggregatesAndTraits) {
     }
     for (const std::string& host : added)
       co_await eventually([&] { return !cluster().inventory.listing(host).nova.host().empty(); });
+    const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r4"));
+    EXPECT_EQ(plan.moves(0).destination(), fitting);
+    EXPECT_LE(questions_, 5);  // two for each other kind
     const api::Drain ended = co_await drain("r3", "r4");
     EXPECT_TRUE(ended.safe_to_switch_off()) << ended.DebugString();
     EXPECT_LE(instance().migrations.size(), 3);

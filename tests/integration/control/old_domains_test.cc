@@ -1,6 +1,7 @@
-#include "control/old_domains.h"
+#include "control/recover/old_domains.h"
+#include "control/restore/accept_store.h"
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "fixture.h"
 #include "ledger/rules/upgrade.h"
 #include "ledger/server/disputes.h"
@@ -136,7 +137,7 @@ TEST_F(OldDomainsTest, TheVerdictsOfABackupAreNotAccepted) {
     co_await store_.put(ledger().disputes.key(kFormer), dispute.SerializeAsString());
     api::AcceptStore request;
     request.set_store_id(fmt::format("{:016x}", ledger().lineage.latest().store()));
-    co_await cluster_api().accept_store(request, "ada");
+    co_await accept_store(coordinator(), request, "ada");
     EXPECT_TRUE(ledger().moves.all().empty());
   });
 }

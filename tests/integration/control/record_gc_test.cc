@@ -1,7 +1,7 @@
 // What the coordinator says and does once old records have been removed.
-#include "control/controllers/record_gc.h"
+#include "control/coordinator/record_gc.h"
 
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {

@@ -1,5 +1,5 @@
-#include "control/controllers/restart_host.h"
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
+#include "control/recover/restart_host.h"
 #include "fixture.h"
 
 namespace gangway::control {

@@ -1,9 +1,9 @@
 // Two requests with one id that are under way at once.
 #include <gmock/gmock.h>
 
-#include "control/controllers/record_gc.h"
-#include "control/reconciler.h"
-#include "control/requests/roll_api.h"
+#include "control/coordinator/reconciler.h"
+#include "control/coordinator/record_gc.h"
+#include "control/roll/roll_api.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -91,10 +91,31 @@ TEST_F(RequestIdTest, IsRefusedOnceTheDrainThatItJoinedIsNoLongerKept) {
     const std::vector<Event> later(100, {.kind = "notice", .text = "a later event"});
     for (int i = 0; i < 100; ++i) co_await cluster.term.write_with_events({}, later);
     co_await eventually([&] {
-      return std::ranges::none_of(cluster.records.events.all(),
-                                  [](auto& each) { return each.second.record.request_id() == 7; });
+      return std::ranges::none_of(cluster.records.events.all(), [&](auto& each) {
+        return each.second.record.drain() == first.id();
+      });
     });
     EXPECT_EQ(co_await failure_of(start(numbered)), Error::kConflict);
+  });
+}
+
+TEST_F(RequestIdTest, StartsNoSecondDrainWhicheverRecordIsUnreadable) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    const api::Drain first = co_await start(request("r1-h01"));
+    api::DrainRequest joined = request("r1-h01");
+    joined.set_request_id(7);
+    co_await start(joined);
+    racks_->hold_moves = false;
+    co_await finish(first);
+    const Records& records = coordinator().records();
+    co_await store_.put(records.ledger.drains.key(first.id()), "\xff\xff");
+    EXPECT_EQ(co_await failure_of(start(joined)), Error::kCorrupt);
+    const auto events = records.events.all();
+    for (const auto& each : events) co_await store_.put(records.events.key(each.first), "\xff\xff");
+    co_await store_.put("/gangway/requests/0000000007", "\xff\xff");
+    EXPECT_EQ(co_await failure_of(start(joined)), Error::kCorrupt);
+    EXPECT_EQ(records.ledger.drains.readable().size(), 0);
   });
 }
 

@@ -1,5 +1,6 @@
 // A store that may lack decisions makes none, and its acceptance ends all that was open in it.
-#include "control/requests/accepted_store.h"
+#include "control/fleet/accepted_store.h"
+#include "control/restore/accept_store.h"
 #include "domains_fixture.h"
 #include "ledger/server/disputes.h"
 
@@ -40,9 +41,31 @@ class RestoredStoreTest : public DomainsTest {
   Task<> accept() {
     api::AcceptStore request;
     request.set_store_id(store_name(ledger().lineage.latest().store()));
-    co_await cluster_api().accept_store(request, "ada");
+    co_await accept_store(coordinator(), request, "ada");
   }
 };
+
+// The members' disks may have been put back, and the host may have been given guests since.
+TEST_F(RestoredStoreTest, ASilentHostIsNotSafeByWhatWasSaidBeforeAllMembersRestarted) {
+  test([&]() -> Task<> {
+    const api::Drain done = co_await drain("r3", "r2");
+    for (const std::string& host : {kSource, std::string("r3-h03")}) {  // with libvirt, and without
+      co_await go_away(host);
+      co_await confirm_off(host, /*stays_off=*/true);
+    }
+    EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+
+    co_await put(std::string(etcd::kRestartedKey), proto::StoreMark());
+    co_await depose();
+    co_await eventually([&] { return cluster().racks.live("r3-h01"); });
+    for (const std::string& host : {kSource, std::string("r3-h03")}) {
+      EXPECT_THAT((co_await finish(done)).not_safe_because(),
+                  testing::HasSubstr("confirm-off " + host + " --stays-off"));
+      co_await confirm_off(host, /*stays_off=*/true);
+    }
+    EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+  });
+}
 
 TEST_F(RestoredStoreTest, NothingIsSafeUntilItIsAcceptedThoughNoHostDisputesIt) {
   test([&]() -> Task<> {

@@ -1,4 +1,4 @@
-#include "control/requests/roll_api.h"
+#include "control/roll/roll_api.h"
 #include "domains_fixture.h"
 
 namespace gangway::control {
@@ -18,14 +18,14 @@ class RollTest : public CoordinatorTest {
   Task<> start_client(std::vector<std::string> racks) {
     request_.mutable_racks()->Assign(racks.begin(), racks.end());
     request_.set_runner(random_id());
-    roll_ = co_await rolls().start(request_, "ada");
+    roll_ = co_await rolls().start(request_, actor_);
     next_.Clear();
     next_.set_id(roll_.id());
     next_.set_runner(request_.runner());
   }
 
   Task<> advance() {
-    roll_ = co_await rolls().advance(next_, "ada");
+    roll_ = co_await rolls().advance(next_, actor_);
     next_.clear_outcomes();
     for (const Roll::Rack& rack : roll_.racks()) {
       if (rack.name() == roll_.run_now()) {
@@ -46,6 +46,7 @@ class RollTest : public CoordinatorTest {
   }
 
   const std::vector<std::string> all_ = {"r1", "r2", "r3"};
+  std::string actor_ = "ada";
   api::RollRequest request_;
   api::AdvanceRoll next_;
   Roll roll_;
@@ -121,6 +122,7 @@ TEST_F(RollTest, FortyFullRacksTakeLittleMoreThanOneMoveForEachGuest) {
       co_await racks_->add_rack(racks.back(), 2, 10 * kGuest);
       co_await racks_->add_guests(racks.back(), 9, kGuest);
     }
+    co_await control_->ledger.cache.catch_up();
     co_await eventually([&] { return racks_->cap(racks.back()) > 0; });
     request_.set_at_once(2);
     co_await start_client(racks);
@@ -158,6 +160,44 @@ TEST_F(RollTest, OnlyTheLatestClientAdvancesIt) {
   });
 }
 
+TEST_F(RollTest, ARepeatKeepsItsOwnCapAndThatWhichItsOpenDrainWasGiven) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    request_.mutable_drain()->set_cap_bits_per_second(kDefaultCap / 4);
+    co_await start_client(all_);
+    while (roll_.racks(0).drain().empty()) co_await advance();
+    api::UpdateDrain update;
+    update.set_id(roll_.racks(0).drain());
+    update.set_action(api::UpdateDrain::SET_CAP);
+    update.set_cap_bits_per_second(kDefaultCap / 2);
+    co_await drain_api().update_drain(update, "ada");
+    EXPECT_EQ(co_await failure_of(start_client(all_)), std::nullopt);
+    request_.mutable_drain()->set_cap_bits_per_second(kDefaultCap / 8);
+    EXPECT_EQ(co_await failure_of(start_client(all_)), Error::kConflict);
+    request_.clear_drain();
+    co_await start_client(all_);
+    racks_->hold_orders = false;
+    co_await advance_to_the_end();
+    const auto cap_of = [&](const Roll::Rack& rack) {
+      return coordinator().reconciler()->record_of(rack.drains(0)).cap_bits_per_second();
+    };
+    EXPECT_EQ(cap_of(roll_.racks(0)), kDefaultCap / 2);
+    EXPECT_EQ(cap_of(roll_.racks(1)), kDefaultCap / 4);
+  });
+}
+
+TEST_F(RollTest, ARepeatKeepsItsLimitOnSlowdown) {
+  test([&]() -> Task<> {
+    request_.mutable_drain()->set_max_slowdown(0.3);
+    co_await start_client(all_);
+    request_.clear_drain();
+    co_await start_client(all_);
+    co_await advance_to_the_end();
+    const std::string last = roll_.racks(2).drains(0);
+    EXPECT_EQ(coordinator().reconciler()->record_of(last).gang().max_slowdown(), 0.3);
+  });
+}
+
 TEST_F(RollTest, NoRackIsStartedThatWouldEndTooLate) {
   test([&]() -> Task<> {
     request_.mutable_drain()->set_cap_bits_per_second(2'000'000);
@@ -166,7 +206,7 @@ TEST_F(RollTest, NoRackIsStartedThatWouldEndTooLate) {
     co_await advance_to_the_end();
     EXPECT_EQ(roll_.cause(), Roll::WINDOW);
     EXPECT_FALSE(coordinator().records().place("r1").cordoned());
-    request_.clear_drain();
+    request_.mutable_drain()->set_cap_bits_per_second(1'000'000'000);
     request_.set_until_seconds(3600);
     co_await start_client(all_);
     co_await advance_to_the_end();
@@ -233,6 +273,53 @@ TEST_F(RollTest, ARebootStaysDueThroughAFailureARepeatAndACancellation) {
     cancel.set_ended(true);
     co_await rolls().cancel(cancel, "bob");
     co_await cordon("r1", false);
+  });
+}
+
+class SecondTryTest : public RollTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(OfTheSameRollOrANewOne, SecondTryTest, testing::Bool());
+
+TEST_P(SecondTryTest, AColleagueWhoTakesItOverLeavesTheCordonOfTheFirst) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    next_.mutable_outcomes(0)->set_failure("has failed with status 1");
+    co_await advance_to_the_end();
+    api::CancelRoll cancel;
+    cancel.set_id(roll_.id());
+    if (GetParam()) co_await rolls().cancel(cancel, "ada");
+    co_await racks_->add_guests("r1", 1, kGuest);
+    co_await control_->ledger.cache.catch_up();
+    racks_->hold_orders = true;
+    co_await start_client(std::vector(1, all_[0]));
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).step(), Roll::Rack::DRAINING);
+    actor_ = "bob";
+    co_await start_client(std::vector(1, all_[0]));
+    racks_->hold_orders = false;
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+    EXPECT_THAT(roll_.racks(0).cordoned_for(), ElementsAre("ada"));
+  });
+}
+
+TEST_F(RollTest, ARebootBeforeTheCommandIsNotTheCommandsReboot) {
+  test([&]() -> Task<> {
+    request_.set_await_reboot(true);
+    request_.add_no_reboot("r3-h01");
+    request_.add_no_reboot("r3-h03");
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    // That reply is lost, and a host reboots before the request is repeated.
+    next_.clear_running();
+    next_.clear_outcomes();
+    co_await racks_->reboot("r3-h02");
+    for (; commands_.size() < 2; co_await sleep(10ms)) co_await advance();
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "r3-h02 has not rebooted");
+    co_await racks_->reboot("r3-h02");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
   });
 }
 

@@ -1,6 +1,7 @@
 // Drains of chosen guests.
-#include "control/drain/routes.h"
-#include "control/controllers/record_gc.h"
+#include "control/state/routes.h"
+#include "control/coordinator/record_gc.h"
+#include "control/requests/vm_queries.h"
 #include "domains_fixture.h"
 
 namespace gangway::control {
@@ -26,6 +27,20 @@ TEST_F(DomainsTest, AMoveOutlastsItsCoordinatorAndKeepsOtherDrainsFromItsGuest) 
     EXPECT_EQ(ended.result(), proto::DrainRecord::DRAINED);
     EXPECT_FALSE(ended.safe_to_switch_off());
     EXPECT_EQ(vm().host(), kDestination);
+  });
+}
+
+TEST_F(DomainsTest, AGuestThatMovesOftenPushesOutOnlyItsOwnHistory) {
+  test([&]() -> Task<> {
+    racks_->start_domain(kSource, "db", 2, kGuest);
+    co_await look_at(kSource);
+    co_await finish(co_await start(move_of("db", kDestination)));
+    const api::Drain first = co_await finish(co_await start(move_of("web", kDestination)));
+    for (int i = 0; i < 20; ++i) co_await finish(co_await start(move_of("web", kDestination)));
+    for (int i = 0; i < 2; ++i) co_await gc_records(cluster());
+    co_await eventually([&] { return cluster().records.moves_of(first.id()).empty(); });
+    EXPECT_EQ(details_of(cluster(), "db").moves_size(), 1);
+    EXPECT_TRUE(details_of(cluster(), "web").may_lack_older_moves());
   });
 }
 
@@ -149,7 +164,8 @@ TEST_F(CoordinatorTest, ARepeatedCordonStopsTheRequestsThatItOvertakes) {
       co_await drain_api().confirmed_list();
       turn.reset();
       co_await requests.join();
-      EXPECT_THAT(coordinator().records().place("r1").holders(), testing::ElementsAre("ada"));
+      EXPECT_THAT(ledger::owners_of(coordinator().records().place("r1")),
+                  testing::ElementsAre("ada"));
     }
   });
 }

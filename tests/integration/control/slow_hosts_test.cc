@@ -1,4 +1,4 @@
-#include "control/reconciler.h"
+#include "control/coordinator/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -32,6 +32,7 @@ TEST_F(SlowHostsTest, AHostThatFailsMovesLosesItsOtherGuests) {
     co_await racks_->add_rack("r4", 2, 20 * kGuest);
     co_await racks_->add_rack("r5", 2, 40 * kGuest);
     co_await racks_->add_guests("r4", 20, kGuest);
+    co_await control_->ledger.cache.catch_up();
     co_await eventually([&] { return racks_->cap("r5") > 0; });
     racks_->objection = [](const proto::MoveOrder& order) {
       return order.destination() == "r5-h02" ? std::optional(proto::MoveRecord::FAULT)
@@ -43,11 +44,26 @@ TEST_F(SlowHostsTest, AHostThatFailsMovesLosesItsOtherGuests) {
   });
 }
 
+TEST_F(SlowHostsTest, ARetryReturnsToTheHostThatHasItsPages) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r4", 8, 20 * kGuest);
+    co_await eventually([&] { return racks_->cap("r4") > 0; });
+    std::map<std::string, std::string> first_tried;
+    racks_->objection = [&](const proto::MoveOrder& order) {
+      const bool is_first = first_tried.emplace(order.guest(), order.destination()).second;
+      return is_first ? std::optional(proto::MoveRecord::PAUSE) : std::nullopt;
+    };
+    EXPECT_EQ((co_await drain("r1", "r4")).moves().aborted(), 12);
+    for (const auto& [name, host] : first_tried) EXPECT_EQ(guest(name).owner(), host) << name;
+  });
+}
+
 TEST_F(SlowHostsTest, ASlowSourcesOrdersDoNotCrowdOutTheOthers) {
   test([&]() -> Task<> {
     co_await racks_->add_rack("r4", 2, 20 * kGuest);
     co_await racks_->add_rack("r5", 4, 20 * kGuest);
     co_await racks_->add_guests("r4", 20, kGuest);
+    co_await control_->ledger.cache.catch_up();
     co_await slow_down("r4-h01");
     co_await start(request("r4"));
     co_await eventually([&] { return guests_on("r4-h02") == 0; });

@@ -247,6 +247,17 @@ TEST_F(StagingTest, ANewCoordinatorEndsTheRoundWithinItsCap) {
   });
 }
 
+// Its round may have ended while that rack was out of reach, with passes that still send there.
+TEST_F(StagingTest, ARackThatComesWithinReachGetsItsCapForAWhile) {
+  test([&]() -> Task<> {
+    co_await stage(staging_of("r1", "r2"));
+    co_await eventually([&] { return racks_->cap("r1") == kDefaultCap; });
+    co_await depose();
+    co_await eventually([&] { return racks_->cap("r1") == kLowCap; });
+    co_await eventually([&] { return racks_->cap("r1") == kDefaultCap; });
+  });
+}
+
 TEST_F(StagingTest, ItIsPausedCappedAndCancelled) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await hold(staging_of("r1", "r2"));

@@ -1,7 +1,9 @@
 // Drains of hosts on which members of the store run.
 #include <gmock/gmock.h>
 
-#include "control/requests/roll_api.h"
+#include "control/roll/roll_api.h"
+#include "control/state/control_host_place.h"
+#include "control/state/reserves.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -104,10 +106,27 @@ TEST_F(StoreQuorumTest, AMemberWithADnsNameMayBeAnyHostOfItsRackThatHasAnIpAddre
   });
 }
 
+TEST_F(StoreQuorumTest, ATrialOnEitherLoopbackAddressCountsAsSeveralMachines) {
+  test([&]() -> Task<> {
+    const Records& records = coordinator().records();
+    for (const std::string address : {"127.0.0.1:1", "[::1]:1"}) {
+      EXPECT_FALSE(is_same_machine(address, address)) << address;
+      proto::ControlSettings control;
+      control.set_address(address);  // where nothing listens
+      control.set_rack("r3");
+      for (const auto* host : {"r3-h01", "forgotten"}) control.add_housemates()->set_host(host);
+      co_await store_.put(records.settings.key("c1"), control.SerializeAsString());
+      co_await coordinator().catch_up();
+      for (const auto* host : {"r3-h01", "forgotten"})
+        EXPECT_FALSE(is_control_host_in(records, {}, {host}, "c1", address)) << address << host;
+    }
+  });
+}
+
 TEST_F(StoreQuorumTest, AHostUnderAControlDaemonsKernelIsItsMachineWhateverTheirAddresses) {
   test([&]() -> Task<> {
     proto::ControlSettings control;
-    control.set_address("[::1]:1");  // where nothing listens
+    control.set_address("0.0.0.0:1");  // no trial's address, and nothing listens there
     control.set_rack("r3");
     control.set_boot_id("boot+");
     co_await racks_->reboot("r3-h01");
@@ -303,6 +322,25 @@ TEST_F(StoreQuorumTest, ARackWhoseHostsAreForgottenStillHoldsItsControlHost) {
     next.mutable_outcomes(0)->set_step(api::Roll::Rack::RUNNING);
     EXPECT_EQ((co_await rolls.advance(next, "ada")).racks(0).waiting_for(), "c1 has not rebooted");
     co_await expect_refusal("c2");
+  });
+}
+
+TEST_F(StoreQuorumTest, ARefusalNamesTheForgottenHostWhoseCordonCausesIt) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));
+    control.set_rack("r9");
+    const etcd::Transaction forget{
+        .writes = {{coordinator().records().settings.key("c1"), control.SerializeAsString()},
+                   {control_->ledger.hosts.key("c1"), std::nullopt}}};
+    co_await cordon("c1");
+    co_await store_.etcd().transact(forget, kTimeout);
+    api::Drain none;
+    const auto refusal = co_await try_await(start(request("c2")), none);
+    EXPECT_THAT(refusal ? refusal->what() : "", HasSubstr("`gangway uncordon c1`"));
+    co_await cordon("c1", false);
+    EXPECT_EQ(co_await failure_of(start(request("c2"))), std::nullopt);
   });
 }
 

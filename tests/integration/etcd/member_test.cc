@@ -22,7 +22,8 @@ class Seal : public testing::Test {
         .data_dir = scratch_ / "disk", .run_dir = run_dir, .tls = tls_, .boot_id = "1"};
     Member member(settings, {});
     const bool was_current = member.files().is_current();
-    const StoreDirectory::Seal seal = member.files().break_seal();
+    const StoreDirectory::Seal seal = member.files().next_seal();
+    StoreDirectory::break_seal(seal);
     member.note_caught_up();
     seal.file.write_at(0, as_bytes(seal.text));
     return was_current;
@@ -86,6 +87,24 @@ TEST(Supervisor, AnUpgradeWithAMemberDownLosesNothingOnceThatIsAbandoned) {
     }
     for (const int member : {0, 1}) cluster.start(member, "c2");
     EXPECT_EQ(co_await cluster.get("key", 120s), "kept");
+  });
+}
+
+// With a third member down, one whose disk is in doubt would stop the store.
+TEST(Supervisor, AMemberThatIsKilledAsItStartsEtcdKeepsItsVote) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    cluster.cut_power(2);
+    co_await cluster.put("key", "kept");
+    cluster.kill(1);
+    const Path trap = cluster.disk(1) / "store/etcd/seal.fatal";
+    replace_file(trap, "");
+    cluster.start(1);
+    cluster.wait_until_dead(1);
+    remove(trap);
+    cluster.start(1);
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "etcd/eras.h"
 #include "etcd/gateway.h"
 #include "etcd/supervisor/history.h"
 #include "support/store_cluster.h"
@@ -48,6 +49,25 @@ TEST(Supervisor, KeepsItsIdentityOnlyWhileItsDiskIsKnownToBeCurrent) {
     co_await cluster.healthy(3);
     EXPECT_NE(co_await identity_of(cluster, member), second);
     EXPECT_EQ(co_await cluster.get("key"), "new");
+  });
+}
+
+TEST(Supervisor, NotesARestartOnlyIfAllMembersWereDownTogether) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.etcd().transact(era_after({std::string(kHistoryKey)}, /*era=*/1), 60s);
+    cluster.cut_power(0);
+    cluster.start(0);
+    co_await cluster.healthy(3);
+    EXPECT_EQ(co_await cluster.get(std::string(kRestartedKey)), "");
+
+    for (int member = 0; member < 3; ++member) cluster.cut_power(member);
+    for (int member = 0; member < 3; ++member) cluster.start(member);
+    const Time deadline = now() + 120s;
+    while ((co_await cluster.get(std::string(kRestartedKey))).empty() && now() < deadline)
+      co_await sleep(20ms);
+    EXPECT_NE(co_await cluster.get(std::string(kRestartedKey)), "");
   });
 }
 

@@ -176,7 +176,7 @@ TEST_F(Emulated, TrackingMissesUntrackedWrites) {
 TEST_F(Emulated, SlowingLapsesByItself) {
   auto guest = start_copy(Start::kBoot);
   guest->resume();
-  guest->departure().set_throttle(0.5);
+  guest->departure().set_throttle(0.5, now() + 100ms);
   ASSERT_TRUE(eventually([&] { return lines("side").size() == 2; }));
   EXPECT_EQ(lines("side")[0]["share"], 0.5);
   EXPECT_EQ(lines("side")[1]["share"], 0);

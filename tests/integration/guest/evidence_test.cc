@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include "integration/guest/devious.h"
+#include "support/pages.h"
 
 namespace gangway::guest {
 namespace {
@@ -241,6 +242,45 @@ TEST_F(Evidence, AnArrivalFindsWhatLoadingWritesThroughAPin) {
   ASSERT_TRUE(tries("write-through-pin"));
   EXPECT_THAT(result_of(verifier_->check_after_loading()), testing::ElementsAre(1));
   EXPECT_EQ(verifier_->pages_read_in_pause(), 2 * guest_->pages());
+}
+
+TEST_F(Evidence, AnArrivalIsCheckedBehindItsPagesAndKeepsTheHugePagesAhead) {
+  constexpr PageNumber kChunk = page::DigestTable::kPagesInChunk;
+  boot("huge");
+  hash_stale_pages();
+  page::PageSet hashed(guest_->pages());
+  guest_->table().take_changed(hashed);
+  verifier_.emplace(*guest_, std::nullopt);
+  page::PageSet in_offers(guest_->pages());
+  in_offers.set(kChunk + 1);
+  FilledChunks filled(/*pages_behind=*/kChunk, in_offers);
+  const auto arrive = [&](PageRange range) {
+    const std::string content = pages_from(range.begin, range.end - range.begin);
+    guest_->place(numbers_in(range), as_bytes(content), page::hash_pages(as_bytes(content)));
+    result_of(verifier_->check_filled_chunks(filled));
+  };
+  const uint64_t in_huge_pages = smaps_bytes("AnonHugePages");
+  for (PageNumber page = 0; page < 4 * kChunk; page += kChunk / 2)
+    arrive({page, page + kChunk / 2});
+  EXPECT_EQ(smaps_bytes("AnonHugePages"), in_huge_pages);
+
+  result_of(verifier_->check_arrived_pages());
+  EXPECT_EQ(verifier_->pages_read_ahead(), guest_->pages() - 2 * kChunk);
+}
+
+TEST_F(Evidence, AnArrivalFindsWhatChangedBeforeOrAfterTheCheckOfItsChunk) {
+  boot("huge");
+  hash_stale_pages();
+  verifier_.emplace(*guest_, std::nullopt);
+  flip_a_bit(memory(), 1);
+  const page::PageSet in_offers(guest_->pages());
+  FilledChunks filled(/*pages_behind=*/0, in_offers);
+  result_of(verifier_->check_filled_chunks(filled));
+  flip_a_bit(memory(), 600);
+  result_of(verifier_->check_arrived_pages());
+  result_of(verifier_->check_before_loading());
+  EXPECT_THAT(result_of(verifier_->still_differing()), testing::ElementsAre(1, 600));
+  EXPECT_EQ(verifier_->doubt(), std::nullopt);
 }
 
 TEST_F(Evidence, AnAdoptedGuestHasIt) {

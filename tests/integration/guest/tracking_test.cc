@@ -53,8 +53,7 @@ TEST_P(HashingAhead, ProtectsSplitsAndAllocatesNothing) {
            status.substr(status.find("VmPTE"), 20);
   };
   const std::string before = footprint();
-  // The untouched half of shared memory could only be hashed by allocating it.
-  hash_ahead(GetParam() == std::string_view("shared") ? guest_->pages() / 2 : 0);
+  hash_ahead();
   EXPECT_EQ(footprint(), before);
   EXPECT_THAT(result_of(guest_->sweep(Priority::kNormal)), testing::IsEmpty());
 }

@@ -2,6 +2,7 @@
 #include "ledger/server/guest_calls.h"
 
 #include "ledger/client/client.h"
+#include "ledger/rules/holds.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/server/disputes.h"
 #include "ledger/server/election.h"
@@ -331,6 +332,91 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
   });
 }
 
+TEST_F(ServiceTest, AHandoverHeedsTheCordonOfAnotherSpellingOfItsRack) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    etcd::Transaction transaction;
+    ledger().places.put(transaction, "Rack-01", 0,
+                        apply_or_throw("", {}, place_event::Take{{"ada"}}, {}));
+    co_await cluster_.etcd().transact(transaction, 60s);
+    co_await control_[1]->ledger.cache.catch_up();
+    co_await change(source_, open(1));
+    EXPECT_EQ((co_await change(destination_, hand_over(1))).owner(), "source");
+  });
+}
+
+TEST_F(ServiceTest, AHostThatRegistersInAnotherRackTakesItsCordonAlong) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    etcd::Transaction transaction;
+    const std::map<std::string, std::string> racks{
+        {"renamed", "safe"}, {"moved", "open"}, {"respelt", "r01"}};
+    for (const auto& [name, rack] : racks) {
+      proto::HostRecord before = record_of(name);
+      before.set_rack(rack);
+      ledger().hosts.put(transaction, name, 0, before);
+      if (rack != "open")
+        ledger().places.put(transaction, rack, 0,
+                            apply_or_throw("", {}, place_event::Take{{"ada"}}, {}));
+    }
+    co_await cluster_.etcd().transact(transaction, 60s);
+    for (const auto& [name, rack] : racks) co_await host(name, {0});
+    co_await catch_up();
+    EXPECT_EQ(owners_of(ledger().places.at("renamed").record), std::set<std::string>{"ada"});
+    EXPECT_EQ(ledger().places.find("moved"), nullptr);
+    EXPECT_EQ(ledger().places.find("respelt"), nullptr) << "its rack's cordon still covers it";
+  });
+}
+
+TEST_F(ServiceTest, AHandoverBesideAMemberOfItsGroupGoesByTheRuleOfThatMoment) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await catch_up();
+    auto [guest, revision] = ledger().guests.at("g");
+    guest.mutable_definition()->set_group("db");
+    proto::GroupRecord group;
+    group.set_separate_hosts(true);
+    etcd::Transaction transaction;
+    ledger().guests.put(transaction, "g", revision, guest);
+    ledger().groups.overwrite(transaction, "db", group);
+    co_await cluster_.etcd().transact(transaction, 60s);
+    const auto hand_over_beside_mate = [&](uint64_t id) -> Task<std::string> {
+      co_await change(source_, open(id));
+      ChangeGuest request = hand_over(id);
+      request.mutable_hand_over()->set_group_mate("db-2");
+      co_return (co_await change(destination_, request)).owner();
+    };
+    EXPECT_EQ(co_await hand_over_beside_mate(1), "source");
+    co_await cluster_.put(ledger().groups.key("db"), "\xff\xff");
+    co_await control_[1]->ledger.cache.catch_up();
+    EXPECT_EQ(co_await hand_over_beside_mate(2), "source");
+    co_await cluster_.put(ledger().groups.key("db"), "");
+    co_await control_[1]->ledger.cache.catch_up();
+    EXPECT_EQ(co_await hand_over_beside_mate(3), "destination");
+  });
+}
+
+TEST_F(ServiceTest, ATableNeverPassesAnUnreadableRecordOffAsAbsent) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const Table<proto::HostRecord>& hosts = ledger().hosts;
+    const auto is_named = [](std::string name) {
+      return [name](const proto::HostRecord& host) { return host.name() == name; };
+    };
+    co_await cluster_.put(hosts.key("source"), "\xff\xff");
+    co_await catch_up();
+    EXPECT_THROW(hosts.all(), Error);
+    EXPECT_THROW(hosts.at("source"), Error);
+    EXPECT_THROW(hosts.require_readable_if(is_named("source")), Error);
+    EXPECT_NO_THROW(hosts.require_readable_if(is_named("destination")));
+    EXPECT_EQ(hosts.readable().size(), 1);
+    EXPECT_EQ(hosts.at("nobody").revision, 0);
+    co_await cluster_.put(hosts.key("never-read"), "\xff\xff");
+    co_await catch_up();
+    EXPECT_THROW(hosts.require_readable_if(is_named("destination")), Error);
+  });
+}
+
 TEST_F(ServiceTest, OneHostCannotActAsAnother) {
   run([&]() -> Task<> {
     co_await prepare();
@@ -407,25 +493,64 @@ TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
   });
 }
 
-TEST_F(ServiceTest, OnlyALeadersLatestPromiseCountsAndOnlyForItsTerm) {
+TEST_F(ServiceTest, EachNewLeaderGetsTheLatestHoldsThatALeaderHasWritten) {
   run([&]() -> Task<> {
     co_await prepare();
-    const auto promise = [&](Client* host, int64_t term, uint64_t sequence, bool is_little) {
+    const auto write = [&](Client* host, int64_t term, uint64_t sequence) {
       ElectLeader request;
       request.set_action(ElectLeader::CONFIRM);
       request.set_term(term);
       request.mutable_holds()->set_sequence(sequence);
-      request.mutable_holds()->set_is_little(is_little);
+      request.mutable_holds()->add_hosts()->set_bytes(100 * sequence);
       return settle([=] { return host->elect_leader(request); });
     };
-    proto::Leader leader = co_await elect_leader(source_, ElectLeader::TAKE, 0);
-    co_await promise(source_, leader.term(), 2, false);
-    co_await promise(destination_, leader.term(), 3, true);  // which does not lead
-    EXPECT_EQ((co_await promise(source_, leader.term(), 1, true)).holds().sequence(), 2);
-    EXPECT_TRUE((co_await promise(source_, leader.term(), 3, true)).holds().is_little());
-    leader = co_await elect_leader(destination_, ElectLeader::TAKE, leader.term());
-    leader = co_await elect_leader(source_, ElectLeader::TAKE, leader.term());
-    EXPECT_FALSE(leader.holds().is_little());
+    const proto::Leader first = co_await elect_leader(source_, ElectLeader::TAKE, 0);
+    EXPECT_TRUE(first.holds().is_complete());
+    co_await write(source_, first.term(), 2);
+    co_await write(destination_, first.term(), 3);  // which does not lead
+    EXPECT_EQ((co_await write(source_, first.term(), 1)).holds().sequence(), 2);
+    const proto::Leader second =
+        co_await elect_leader(destination_, ElectLeader::TAKE, first.term());
+    co_await write(source_, first.term(), 4);  // too late
+    for (int repeats = 0; repeats < 2; ++repeats) {
+      const proto::Leader third = co_await elect_leader(source_, ElectLeader::TAKE, second.term());
+      EXPECT_EQ(third.holds().hosts_size() == 1 ? third.holds().hosts(0).bytes() : 0, 200);
+      if (repeats == 0) continue;
+      EXPECT_EQ((co_await write(source_, third.term(), 1)).holds().sequence(), 1);
+    }
+  });
+}
+
+TEST_F(ServiceTest, HoldsThatWereDeletedOrRestoredAreIncomplete) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    int64_t term = 0;
+    const auto next_leader_knows_all = [&]() -> Task<bool> {
+      const proto::Leader elected = co_await elect_leader(source_, ElectLeader::TAKE, term);
+      term = elected.term();
+      co_return elected.holds().is_complete();
+    };
+    const auto write = [&] {
+      ElectLeader request;
+      request.set_action(ElectLeader::CONFIRM);
+      request.set_term(term);
+      request.mutable_holds()->set_is_complete(true);
+      return settle([=, this] { return source_->elect_leader(request); });
+    };
+    EXPECT_TRUE(co_await next_leader_knows_all());
+    EXPECT_TRUE(co_await next_leader_knows_all()) << "the first has granted nothing";
+
+    etcd::Transaction removal;
+    removal.writes[ledger().holds.key("r1")] = std::nullopt;
+    co_await cluster_.etcd().transact(removal, 60s);
+    EXPECT_FALSE(co_await next_leader_knows_all());
+    co_await write();
+    EXPECT_TRUE(co_await next_leader_knows_all());
+
+    co_await cluster_.put(ledger().former.key(kAcceptedAt), "");
+    EXPECT_FALSE(co_await next_leader_knows_all());
+    co_await write();
+    EXPECT_TRUE(co_await next_leader_knows_all());
   });
 }
 

@@ -50,7 +50,9 @@ Task<> sleep(Duration duration) {
 }
 
 // The work happens at one instant, some time after it was asked for and before that is known.
-Task<> Pool::execute(std::function<void()> work, Priority) {
+Task<> Pool::execute(std::function<void()> work, Priority priority) {
+  if (this == &blocking() && priority == Priority::kUrgent)
+    world().on_urgent_call(world().current->machine);
   const bool is_vault = this == &vault::disk_threads();
   const auto resource = is_vault || this == &blocking() ? proto::SLOW_DISK : proto::SLOW_CORES;
   co_await sleep(world().delay(world().current->machine.slowness == resource ? 3ms : 100us, 100ms));

@@ -242,10 +242,10 @@ class Handle : public guest::DirectVmm, public guest::PlainMemory {
     world().on_handover(process_.name);
   }
   void resume() override { live().resume(); }
-  void set_throttle(double share) override {
+  void set_throttle(double share, Time until) override {
     if (share > 0) note("a guest was slowed");
     live().slowing = share;
-    process_.slowed_until = now() + 2s;
+    process_.slowed_until = until;
   }
   std::string save_device_state() override {
     require(!live().running && !std::exchange(process_.saved, true), "saved out of turn");

@@ -1,17 +1,20 @@
 // Stands in for src/libvirt/.
 #include "sim/fakes/libvirt.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/guarded_file.h"
+#include "disks/write_tracker.h"
 #include "guest/domain_host.h"
 #include "support/plain_memory.h"
 
 namespace gangway::sim {
 namespace {
 
-constexpr size_t kMemoryBytes = 24 * kPageSize;
-
 auto& attached = *new std::map<Path, Qemu*>;
+
+size_t memory_bytes_of(const std::string& uuid) { return domains().at(uuid).pages * kPageSize; }
 
 Path moves_dir_of(const Machine& machine) { return machine.data_dir() / "move-files"; }
 
@@ -39,12 +42,39 @@ void run_unless_forbidden(Qemu& qemu) {
 // Half of the pages are ones that other domains have, had, or will have.
 void write_pages(Qemu& qemu, uint64_t one_in) {
   constexpr uint64_t kCommonPages = 30;
-  for (size_t page = 0; page < kMemoryBytes; page += kPageSize) {
+  for (size_t page = 0; page < qemu.memory.size(); page += kPageSize) {
     if (!world().one_in(one_in)) continue;
     std::mt19937_64 content(world().one_in(2) ? world().below(kCommonPages) : world().random());
     for (size_t at = 0; at < kPageSize; at += 512) qemu.memory[page + at] = content();
   }
 }
+
+Path local_disk_of(const Qemu& qemu) {
+  return disk_directories_of(*qemu.machine).on_host(kLocalDisk);
+}
+
+void open_local_disk(Qemu& qemu) {
+  if (!domains().at(qemu.uuid).has_local_disk) return;
+  require(exists(local_disk_of(qemu)), "promise 3: {} lacks the disk", qemu.machine->name);
+  qemu.local_disk = std::make_shared<File>(File::open(local_disk_of(qemu), O_RDWR));
+}
+
+class Tracker : public disks::WriteTracker {
+ public:
+  explicit Tracker(Qemu& qemu) : qemu_(qemu) { qemu.written = written_; }
+
+  Changes look(bool /*is_last*/) override {
+    if (!qemu_.alive) throw Error(Error::kFailed, "its QEMU has ended");
+    return {.extents = std::exchange(*written_, {})};
+  }
+  bool has_unused_part(disks::Extent) override {
+    violation("promise 1: a local disk differs from what was sent");
+  }
+
+ private:
+  Qemu& qemu_;
+  const std::shared_ptr<disks::Extents> written_ = std::make_shared<disks::Extents>();
+};
 
 class Instance : public guest::DirectVmm, public guest::PlainMemory {
  public:
@@ -54,6 +84,20 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
   MutableBytes bytes() const override {
     return {reinterpret_cast<uint8_t*>(qemu_.memory.data()), qemu_.memory.size()};
   }
+  guest::Doubt start_tracking() override {
+    return qemu_.dirty ? std::nullopt : PlainMemory::start_tracking();
+  }
+  std::optional<guest::Changes> take_changes(guest::PageRange, guest::Protect protect) override {
+    if (!qemu_.dirty) return std::nullopt;
+    guest::Changes changes;
+    for (const PageNumber page : *qemu_.dirty) changes.written.push_back({page, page + 1});
+    if (protect != guest::Protect::kNothing) qemu_.dirty->clear();
+    return changes;
+  }
+  guest::Doubt inspect() const override {
+    return qemu_.dirty ? std::nullopt : PlainMemory::inspect();
+  }
+  bool quiesce() override { return qemu_.dirty.has_value(); }
   std::string begin() override {
     require(!domain().managed, "{} is moved behind its manager's back", domain().name);
     live().migrating = true;
@@ -64,8 +108,14 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     qemu_.running = false;
     world().on_handover(qemu_.uuid);
   }
-  std::string save_device_state() override { return live().hold == true ? "running" : "paused"; }
-  void set_throttle(double) override {}
+  std::shared_ptr<disks::WriteTracker> track_disk(const File&, const Path&) override {
+    return std::make_shared<Tracker>(live());
+  }
+  std::string save_device_state() override {
+    if (live().local_disk) write_local_disk(qemu_);  // as QEMU writes an image's tables
+    return qemu_.hold == true ? "running" : "paused";
+  }
+  void set_throttle(double, Time) override {}
   void load_device_state(std::string_view state) override {
     live().hold = state == "running";
     world().on_handover(qemu_.uuid);
@@ -74,6 +124,7 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     if (!qemu_.arriving) return "";
     if (libvirtd(*qemu_.machine).outages > 0 || !qemu_.alive) return "Finish has failed";
     qemu_.arriving = qemu_.never_ran = false;
+    open_local_disk(qemu_);
     world().on_handover(qemu_.uuid);
     return "";
   }
@@ -113,7 +164,8 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     if (*live().hold) run_unless_forbidden(qemu_);
     if (qemu_.running && domain().qemu != &qemu_) write_pages(qemu_, /*one_in=*/2);
     if (!*qemu_.hold && domain().qemu != &qemu_) note("a suspended domain moved");
-    domain().qemu = &qemu_;
+    if (std::exchange(domain().qemu, &qemu_) != &qemu_)
+      world().on_entry(*qemu_.machine, qemu_.uuid);
     qemu_.hold.reset();
     qemu_.never_ran = false;
   }
@@ -163,13 +215,22 @@ class Host : public guest::DomainHost {
     return {own.stamps[domain.uuid()], found->second.autostart};
   }
   std::optional<Description> describe(const std::string& uuid) override {
-    const auto definition = definitions().find(uuid);
+    answering(machine_);
     const Qemu* qemu = active_on(machine_, uuid);
-    if (qemu == nullptr || qemu->arriving) return std::nullopt;
+    return qemu == nullptr || qemu->arriving ? std::nullopt : std::optional(description_of(uuid));
+  }
+  Description description_of(const std::string& uuid) {
+    const auto definition = definitions().find(uuid);
     Description found;
-    found.definition.set_memory_bytes(kMemoryBytes);
+    found.definition.set_memory_bytes(memory_bytes_of(uuid));
     found.definition.mutable_libvirt()->set_uuid(uuid);
     found.definition.mutable_libvirt()->set_name(domains().at(uuid).name);
+    if (domains().at(uuid).has_local_disk) {
+      proto::LibvirtDomain& domain = *found.definition.mutable_libvirt();
+      domain.set_has_local_disks(true);
+      domain.add_local_files()->set_path(kLocalDisk);
+      domain.mutable_local_files(0)->set_is_written(true);
+    }
     if (domains().at(uuid).managed) found.definition.mutable_libvirt()->set_manager("Nova");
     found.stamp = stamp_of(found.definition.libvirt());
     found.saved.set_persistent(definition != definitions().end());
@@ -202,8 +263,9 @@ class Host : public guest::DomainHost {
     answering(machine_);
     if (active_on(machine_, uuid) != nullptr || is_fenced(machine_, uuid))
       throw Error(Error::kFailed, "libvirt will not take the domain in");
-    Qemu& qemu = qemus().emplace_back(uuid, &machine_, std::string(kMemoryBytes, '\0'));
+    Qemu& qemu = qemus().emplace_back(uuid, &machine_, std::string(memory_bytes_of(uuid), '\0'));
     qemu.arriving = qemu.never_ran = true;
+    open_local_disk(qemu);
     return attach(guest, directory);
   }
   std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition&, const Path& directory) override {
@@ -223,8 +285,11 @@ class Host : public guest::DomainHost {
             .is_held = own != nullptr && own->alive && own->hold,
             .never_ran = own != nullptr && own->never_ran && own->boot == machine_.boots};
   }
-  void define_arrival(const proto::LibvirtDomain& domain,
-                      const proto::SavedDomain& saved) override {
+  std::function<void()> define_arrival(const proto::MoveFile& file) override {
+    define_arrival(file.guest().libvirt(), file.saved());
+    return [] {};
+  }
+  void define_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) {
     require(is_fenced(machine_, domain.uuid()), "{} is defined without a move file", domain.name());
     if (saved.persistent())
       answering(machine_).define(domain.uuid(), {version_in(saved), saved.autostart()});
@@ -256,6 +321,7 @@ class Host : public guest::DomainHost {
                   request.definition().name(), machine_.name);
     if (request.only_check()) return;
     require(is_fenced(machine_, uuid), "{} is settled without a move file", uuid);
+    world().on_entry(machine_, uuid);
     if (request.award().defines())
       libvirtd(machine_).define(uuid, {version_in(saved), saved.autostart()});
   }
@@ -278,6 +344,21 @@ class Host : public guest::DomainHost {
     note("a move's winner made up for an autostart");
     domain.wish = Domain::Wish::kRunning;
     run_domain(boot_domain(machine_, uuid));
+    world().on_entry(machine_, uuid);
+  }
+  std::optional<Description> describe_shut_off(const std::string& uuid) override {
+    if (!definitions().contains(uuid) || active_on(machine_, uuid) != nullptr) return std::nullopt;
+    Description found = description_of(uuid);
+    found.definition.mutable_libvirt()->set_is_shut_off(true);
+    return found;
+  }
+  void define_shut_off(const proto::MoveFile& file, const proto::DomainFiles&) override {
+    define_arrival(file.guest().libvirt(), file.saved());
+    world().on_handover(file.guest().libvirt().uuid());
+  }
+  disks::Directories disk_directories() const override { return disk_directories_of(machine_); }
+  std::string why_no_place(const std::string&, const Path& path) override {
+    return exists(disk_directories().on_host(path)) ? "already has that file" : "";
   }
   void label(const std::string&, const proto::LabelDomain&) override {}
   Path moves_dir() const override { return moves_dir_of(machine_); }
@@ -322,6 +403,10 @@ bool is_fenced(const Machine& machine, const std::string& uuid) {
   return exists(moves_dir_of(machine) / uuid);
 }
 
+disks::Directories disk_directories_of(const Machine& machine) {
+  return disks::Directories({Path(kLocalDisk).parent_path()}, machine.data_dir() / "root");
+}
+
 // A change that is undone within one look has no event. Real ones may be lost too.
 void send_libvirt_events() {
   using Sights = std::map<std::pair<std::string, std::string>, std::pair<Motion, uint64_t>>;
@@ -363,7 +448,8 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid) {
   require(!domain.is_disk_in_doubt, "{} is booted on a disk that nobody has named", domain.name);
   domain.owed_autostart.clear();
   domain.is_returned = false;
-  Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
+  Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(memory_bytes_of(uuid), '\0'));
+  qemu.was_booted = true;
   write_pages(qemu, /*one_in=*/1);
   return *(domain.qemu = &qemu);
 }
@@ -376,8 +462,26 @@ void run_domain(Qemu& qemu) {
             qemu.machine->name);
   }
   for (Qemu& other : qemus()) other.is_outdated |= other.uuid == qemu.uuid && other.hold;
+  if (!qemu.local_disk) open_local_disk(qemu);
+  require(!qemu.local_disk || read_file(name_of_open(*qemu.local_disk)) == domain.local_disk,
+          "promise 1: {} runs on {} with an old or torn disk", domain.name, qemu.machine->name);
   qemu.is_outdated = false;
   qemu.running = true;
+}
+
+void write_local_disk(Qemu& qemu) {
+  constexpr size_t kLargestDisk = 5 * disks::kChunkBytes;
+  std::string& content = domains().at(qemu.uuid).local_disk;
+  const size_t at = world().below(kLargestDisk / kPageSize) * kPageSize;
+  const std::string block(kPageSize, static_cast<char>(world().one_in(4) ? 0 : world().random()));
+  content.resize(std::max(content.size(), at + kPageSize));
+  content.replace(at, kPageSize, block);
+  // A fault of the daemon's own disk does not strike this one.
+  const auto daemon = std::exchange(world().current, nullptr);
+  qemu.local_disk->write_at(at, as_bytes(block));
+  qemu.local_disk->sync();
+  world().current = daemon;
+  if (const auto written = qemu.written.lock()) written->push_back({at, kPageSize});
 }
 
 void autostart_domains(Machine& machine) {

@@ -1,6 +1,7 @@
 // Each machine's libvirt and its QEMUs, with an observer of them that no daemon can mislead.
 #pragma once
 
+#include "disks/chunks.h"
 #include "guest/domain_host.h"
 #include "sim/world.h"
 
@@ -9,14 +10,18 @@ namespace gangway::sim {
 struct Qemu;
 
 constexpr int kLeftBehind = -1;  // the version of a definition that `virsh migrate` has left
+constexpr char kLocalDisk[] = "/images/db.img";
 
 // One domain, as its administrator last left it.
 struct Domain {
   enum class Wish { kRunning, kSuspended, kStopped };
 
   std::string name;
+  size_t pages = 24;
   bool managed = false;
-  bool has_disk = false;  // that it writes to
+  bool has_disk = false;        // that it writes to
+  bool has_local_disk = false;  // kLocalDisk, which is a real file on each machine that has it
+  std::string local_disk;       // what that must hold: all that the guest has flushed
   Wish wish = Wish::kRunning;
   struct Definition {
     int version = 0;
@@ -42,11 +47,15 @@ struct Qemu {
   int boot = machine->boots;
   bool alive = true;
   bool running = false;
-  bool is_outdated = false;  // another copy has run while this one was held
-  bool arriving = false;     // nobody can resume it
-  bool never_ran = false;    // as in guest::DomainHost::State
-  bool migrating = false;    // a job of Gangway's keeps others from migrating it
-  std::optional<bool> hold;  // whether it was running
+  bool was_booted = false;                // it is not a move's destination
+  bool is_outdated = false;               // another copy has run while this one was held
+  bool arriving = false;                  // nobody can resume it
+  bool never_ran = false;                 // as in guest::DomainHost::State
+  bool migrating = false;                 // a job of Gangway's keeps others from migrating it
+  std::optional<bool> hold;               // whether it was running
+  std::shared_ptr<File> local_disk;       // once it has run, or may
+  std::weak_ptr<disks::Extents> written;  // to that, while a move tracks it
+  std::optional<std::set<size_t>> dirty;  // pages; none if its memory cannot be tracked
 
   bool is_the_guest() const { return alive && !arriving && !hold; }
 };
@@ -74,10 +83,12 @@ std::deque<Qemu>& qemus();
 Libvirtd& libvirtd(const Machine& machine);
 Qemu* active_on(const Machine& machine, const std::string& uuid);
 bool is_fenced(const Machine& machine, const std::string& uuid);  // by a move file
-void send_libvirt_events();                                       // from now on
+disks::Directories disk_directories_of(const Machine& machine);
+void send_libvirt_events();  // from now on
 
 Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused; it checks that it may
 void run_domain(Qemu& qemu);                                   // likewise
+void write_local_disk(Qemu& qemu);                             // a block, which may make it grow
 void autostart_domains(Machine& machine);
 
 std::unique_ptr<guest::DomainHost> open_libvirt(Machine& machine);

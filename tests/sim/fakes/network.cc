@@ -1,5 +1,5 @@
-// Stands in for net/network.cc, net/tls_stream.cc and net/identity.cc. Nothing is encrypted, but
-// everything takes the room that it would. A TlsStream's "session" is its Socket.
+// Stands in for net/network.cc, net/tls_socket.cc and net/identity.cc. Nothing is encrypted, but
+// everything takes the room that it would. A TlsSocket's "session" is its Socket.
 #include "net/network.h"
 
 #include "net/tls_stream.h"
@@ -46,29 +46,25 @@ std::string_view name_of(Identity::Role role) {
   return role == Identity::Role::kHost ? "host" : "control";
 }
 
-// ---- Streams
+// ---- Sockets
 
-TlsStream::TlsStream(asio::ip::tcp::socket unused, SSL_CTX* socket, Side)
+TlsSocket::TlsSocket(asio::ip::tcp::socket unused, SSL_CTX* socket, Side)
     : socket_(std::move(unused)), session_(std::bit_cast<SSL*>(socket)) {}
 
-TlsStream::~TlsStream() { close(); }
+TlsSocket::~TlsSocket() { close(); }
 
-Task<> TlsStream::read(MutableBytes into) {
-  while (!into.empty()) {
-    const size_t count = co_await socket_of(session_).receive(into);
-    into = into.subspan(count);
-    bytes_read_ += count;
-  }
+bool TlsSocket::try_handshake() { return true; }
+
+size_t TlsSocket::read_some(MutableBytes into) {
+  const size_t count = socket_of(session_).receive(into);
+  bytes_read_ += count;
+  return count;
 }
 
-Task<> TlsStream::send(std::vector<Buffer> pieces) {
-  for (const Buffer& piece : pieces) write(piece.span());
-  return drain();
-}
+void TlsSocket::write(Bytes bytes) { plaintext_ += as_text(bytes); }
+bool TlsSocket::send_records() { return true; }
 
-void TlsStream::write(Bytes bytes) { plaintext_ += as_text(bytes); }
-
-bool TlsStream::flush() {
+bool TlsSocket::flush() {
   if (!socket_of(session_).is_open()) throw Error(Error::kUnknown, "the connection was closed");
   for (size_t at = 0; at < plaintext_.size(); at += kRecordSize) {
     const std::string record = plaintext_.substr(at, kRecordSize);
@@ -79,17 +75,32 @@ bool TlsStream::flush() {
   return true;
 }
 
-Task<> TlsStream::drain() {
-  flush();
-  co_return;
+Task<> TlsSocket::wait_for(Readiness) { return socket_of(session_).wait_for_bytes(); }
+void TlsSocket::move_to(asio::io_context&) { sim::note("a socket went to a worker"); }
+
+// The seed chooses whether the loop can borrow it, and how long each trip to the worker takes.
+Task<> TlsSocket::repeat_on(Worker&, const std::function<bool()>& step, Readiness readiness,
+                            bool is_short) {
+  if (is_short && !world().one_in(4) && step()) co_return;
+  const auto self = shared_from_this();
+  co_await sleep(world().delay(20us, 20ms));
+  while (!step()) co_await wait_for(readiness);
+  co_await sleep(world().delay(20us, 20ms));
 }
 
-uint64_t TlsStream::bytes_arrived() { return bytes_read_; }
-TcpInfo TlsStream::tcp_info() { return socket_of(session_).info(); }
-void TlsStream::limit_bytes_in_flight() {}
-void TlsStream::retransmit_early(bool) {}
-void TlsStream::reset_on_close() {}
-void TlsStream::close() { socket_of(session_).close(); }
+void TlsSocket::post_to(Worker&, std::function<void()> job) { job(); }
+void TlsSocket::close() { socket_of(session_).close(); }
+
+uint64_t TlsSocket::bytes_arrived() { return bytes_read_ + socket_of(session_).bytes_unread(); }
+TcpInfo TlsSocket::tcp_info() { return socket_of(session_).info(); }
+void TlsSocket::limit_bytes_in_flight() {}
+void TlsSocket::retransmit_early(bool) {}
+void TlsSocket::reset_on_close() {}
+void TlsSocket::reset() { close(); }
+void TlsSocket::retransmit_steadily(bool steadily) {
+  socket_of(session_).retransmit_steadily(steadily);
+}
+void TlsSocket::hold_back(bool is_held) { socket_of(session_).hold_back(is_held); }
 
 // ---- Dialling
 

@@ -12,6 +12,7 @@ constexpr Duration kFirstTimeout = 200ms;
 struct Window {
   std::deque<std::pair<Time, size_t>> packets;
   size_t bytes = 0;
+  uint64_t total = 0;
 };
 
 uint64_t cap_bytes = 0;
@@ -23,6 +24,7 @@ void count(const std::string& rack, bool inbound, size_t bytes) {
   Window& window = windows[{rack, inbound}];
   window.packets.emplace_back(now(), bytes);
   window.bytes += bytes;
+  window.total += bytes;
   for (; window.packets.front().first <= now() - 1s; window.packets.pop_front()) {
     window.bytes -= window.packets.front().second;
   }
@@ -44,6 +46,8 @@ std::optional<Time> queue_on_link(Machine& from, const Machine& to, size_t bytes
 }
 
 }  // namespace
+
+uint64_t bytes_out_of(const std::string& rack) { return windows[{rack, false}].total; }
 
 void enforce_cap(uint64_t bits_per_second) {
   cap_bytes = bits_per_second / 8;
@@ -101,6 +105,7 @@ void Socket::transmit() {
     if (i < sent_) continue;
     if (timeouts_ > 0 && i >= kWindowAfterTimeout) break;
     if (peer_->open_ && peer_->inbox_.size() > kReceiveBuffer) break;
+    if (is_paced_out(segment.encrypted_size)) break;
     ++sent_;
     const std::optional<Time> leaves =
         queue_on_link(process_.machine, peer_machine(), segment.encrypted_size);
@@ -113,9 +118,19 @@ void Socket::transmit() {
   retransmit_later();
 }
 
+// As in Linux, a wait that has begun is not cut short when the socket is let go.
+bool Socket::is_paced_out(size_t bytes) {
+  if (now() < paced_until_) return true;
+  if (!is_held_) return false;
+  paced_until_ = now() + from_seconds(1.0 * bytes / (net::kHeldSegmentsPerSecond * kSegmentSize));
+  world().at(paced_until_, nullptr, [this] { transmit(); });
+  return false;
+}
+
 void Socket::retransmit_later() {
   if (unacknowledged_.empty() || !open_ || std::exchange(timer_set_, true)) return;
-  world().after(kFirstTimeout * (1 << std::min(timeouts_, 5)), nullptr,
+  const Duration doubled = kFirstTimeout * (1 << std::min(timeouts_, 5));
+  world().after(is_steady_ ? std::min<Duration>(doubled, 1s) : doubled, nullptr,
                 [this, acknowledged = info_.acknowledged] {
                   timer_set_ = false;
                   if (info_.acknowledged == acknowledged && sent_ > 0) {
@@ -145,14 +160,17 @@ void Socket::arrive(const Segment& segment, uint64_t end) {
   });
 }
 
-Task<size_t> Socket::receive(MutableBytes into) {
+Task<> Socket::wait_for_bytes() {
   while (inbox_.empty() && open_) co_await readable_.wait();
+}
+
+size_t Socket::receive(MutableBytes into) {
   if (!open_) throw Error(Error::kUnknown, "the connection was closed");
   const bool was_full = inbox_.size() > kReceiveBuffer;
   const size_t count = inbox_.copy(reinterpret_cast<char*>(into.data()), into.size());
   inbox_.erase(0, count);
   if (was_full) world().after(kLatency, nullptr, [this] { peer_->transmit(); });
-  co_return count;
+  return count;
 }
 
 void Socket::close() {

@@ -16,9 +16,13 @@ class Socket {
   static void close_all_of(const Process& process);
 
   void send(std::string bytes, size_t encrypted_size);
-  Task<size_t> receive(MutableBytes into);  // at least a byte; throws once it is closed
-  void close();                             // with a reset: what has not been sent never is
+  size_t receive(MutableBytes into);  // what has arrived; throws once it is closed
+  Task<> wait_for_bytes();
+  void close();  // with a reset: what has not been sent never is
+  void retransmit_steadily(bool steadily) { is_steady_ = steadily; }
+  void hold_back(bool is_held) { is_held_ = is_held; }
 
+  size_t bytes_unread() const { return inbox_.size(); }
   bool is_open() const { return open_; }
   const Machine& peer_machine() const { return peer_->process_.machine; }
   const net::TcpInfo& info() const { return info_; }
@@ -31,6 +35,7 @@ class Socket {
 
   explicit Socket(Process& process);
   void transmit();
+  bool is_paced_out(size_t bytes);
   void retransmit_later();
   void arrive(const Segment& segment, uint64_t end);
   bool put_on_wire(size_t payload);
@@ -47,6 +52,9 @@ class Socket {
   Time last_arrival_;
   int timeouts_ = 0;  // in a row
   bool timer_set_ = false;
+  bool is_steady_ = false;
+  bool is_held_ = false;
+  Time paced_until_;
 
   std::string inbox_;
   uint64_t received_ = 0;
@@ -55,6 +63,8 @@ class Socket {
 
 // Counts bytes on the uplinks between two machines. Returns whether they arrive.
 bool cross(const Machine& from, const Machine& to, size_t bytes);
+
+uint64_t bytes_out_of(const std::string& rack);  // since enforce_cap()
 
 // Checks from now on that no second holds more than this on any uplink. 0 lifts the check.
 void enforce_cap(uint64_t bits_per_second);

@@ -122,6 +122,7 @@ std::vector<MoveFacts> after_step(const MoveFacts& in) {
       may().verdict = Verdict::kWonShutOff;
       break;
     case kReportNeverRan:
+    case kGiveBack:
       may().verdict = Verdict::kLost;
       break;
     default:
@@ -204,6 +205,16 @@ TEST(NextStep, TouchesNothingBeforeTheLedgerHasSpoken) {
     ASSERT_EQ(next_step(in) == kAbort, in.verdict == Verdict::kOpen) << text_of(in);
     ASSERT_EQ(next_step(in) == kKeepSpare, in.is_source && in.verdict == Verdict::kHandedOver)
         << text_of(in);
+  }
+}
+
+TEST(NextStep, ReportsNoArrivalOfAStoppedDomainWithoutItsLocalDisks) {
+  for (MoveFacts in : all_inputs()) {
+    ASSERT_NE(next_step(in), kGiveBack) << text_of(in);
+    if (in.process != kNone || (next_step(in) != kReportDied && next_step(in) != kReportResumed))
+      continue;
+    in.lacks_disks = true;
+    ASSERT_EQ(next_step(in), kGiveBack) << text_of(in);
   }
 }
 

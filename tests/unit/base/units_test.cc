@@ -22,6 +22,23 @@ TEST(Units, AreReadAsTheyArePrinted) {
   EXPECT_EQ(parse_duration("1h30m"), 90min);
 }
 
+TEST(Units, ARateIsReadAsPeopleTypeIt) {
+  for (const char* text : {"25G", "25g", "25gbps", "25Gbit/s", "25 Gb/s", "25Gbit", "25000mbps"})
+    EXPECT_EQ(parse_bit_rate(text), 25'000'000'000) << text;
+  EXPECT_EQ(parse_bit_rate("25GBIT/S"), 25'000'000'000);
+  for (const char* text :
+       {"25GB/s", "25GB", "25GiB/s", "3 MBps", "100MB/S", "100MB/Sec", "100MBPS", "100 MBytes/s"})
+    EXPECT_THAT([&] { parse_bit_rate(text); }, Fails(Error::kInvalid, "counts bytes")) << text;
+  for (const char* text : {"25", "G", "-1G", "2,5G", "25Gx", "1e30G", "1G 2M"})
+    EXPECT_THAT([&] { parse_bit_rate(text); }, Fails(Error::kInvalid, "is not a rate")) << text;
+}
+
+TEST(Units, AFractionEqualsItsOtherSpellings) {
+  EXPECT_EQ(parse_bit_rate("4.1G"), parse_bit_rate("4100M"));
+  EXPECT_EQ(parse_size("4.1GB"), parse_size("4100MB"));
+  EXPECT_EQ(parse_duration("4.1s"), 4100ms);
+}
+
 TEST(Units, AreRefusedWithAnExample) {
   for (const char* text : {"1h30", "30m1h", "1h-5m", "1m1min"})
     EXPECT_THAT([&] { parse_duration(text); }, Fails(Error::kInvalid, "or 1h30m")) << text;

@@ -15,6 +15,27 @@ TEST(Outcome, CountsThePausesThatPassedTheLimit) {
   EXPECT_THAT(describe_outcome(drain), HasSubstr("3 pauses passed the limit"));
 }
 
+TEST(Outcome, OfAnOrdinaryDrainHasFourLines) {
+  api::Drain drain;
+  drain.set_state(proto::DrainRecord::FINISHED);
+  drain.set_safe_to_switch_off(true);
+  drain.mutable_moves()->set_committed(4);
+  drain.mutable_pages()->set_with_device_state(3);
+  EXPECT_EQ(std::ranges::count(describe_outcome(drain).substr(1), '\n'), 4);
+  EXPECT_THAT(describe_outcome(drain, Detail::kReport), HasSubstr("zero pages"));
+}
+
+TEST(Progress, ShowsEachOpenMoveWithItsThrottle) {
+  api::Drain drain;
+  api::MovingGuest& guest = *drain.add_moving();
+  guest.set_guest("db");
+  guest.set_share_sent(0.4);
+  guest.set_write_bytes_per_second(12e6);
+  guest.set_throttle(0.98);
+  for (const std::string& text : {progress_line(drain), progress_screen(drain)})
+    EXPECT_THAT(text, testing::ContainsRegex("db .* 40% sent +writes 12 MB/s +THROTTLED by 98%"));
+}
+
 TEST(Outcome, ShowsThePausesOfADrainThatMovedNothing) {
   api::Drain drain;
   drain.mutable_pause()->set_max_ms(1200);

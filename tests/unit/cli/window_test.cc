@@ -17,5 +17,15 @@ TEST(Window, EndsAtTheNextSuchLocalTime) {
     EXPECT_THAT([&] { parse_window(text); }, Fails(Error::kInvalid, "such as 06:00")) << text;
 }
 
+TEST(Window, ATimeThatHasJustPassedIsNotTakenForTomorrow) {
+  setenv("TZ", "UTC", 1);
+  tzset();
+  constexpr std::time_t kNoon = 1774699200;
+  for (const char* text : {"12:00", "11:55", "06:01"})
+    EXPECT_THAT([&] { end_unix_ms(text, kNoon); }, Fails(Error::kConflict, "has just passed"));
+  EXPECT_EQ(end_unix_ms("06:00", kNoon), (kNoon + 18 * 3600) * 1000);
+  EXPECT_EQ(end_unix_ms("23h", kNoon), 0);
+}
+
 }  // namespace
 }  // namespace gangway::cli

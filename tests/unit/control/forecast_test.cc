@@ -1,4 +1,4 @@
-#include "control/drain/forecast.h"
+#include "control/plan/forecast.h"
 
 #include <gtest/gtest.h>
 

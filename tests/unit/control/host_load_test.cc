@@ -1,4 +1,4 @@
-#include "control/drain/host_load.h"
+#include "control/plan/host_load.h"
 
 #include <gtest/gtest.h>
 

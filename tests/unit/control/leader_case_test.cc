@@ -1,4 +1,4 @@
-#include "control/controllers/leader_case.h"
+#include "control/fleet/leader_case.h"
 
 #include <gtest/gtest.h>
 

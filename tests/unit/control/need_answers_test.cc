@@ -1,4 +1,4 @@
-#include "control/drain/need_answers.h"
+#include "control/plan/need_answers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/drain/stall_clock.h"
+#include "control/state/stall_clock.h"
 
 #include <gtest/gtest.h>
 
@@ -58,6 +58,18 @@ TEST_F(StallClockTest, RetriesUseUpTheTimeButTheLastOneMayFinish) {
   EXPECT_FALSE(clock_.allows_retries());
   EXPECT_FALSE(clock_.has_run_out());
   pass(0s, kNone);
+  EXPECT_TRUE(clock_.has_run_out());
+}
+
+TEST_F(StallClockTest, FirstAttemptsAreNotFreeWhileTheyHang) {
+  work(1s, kSome);
+  pass(60s, kSome);
+  clock_.note_abort();
+  pass(1s, kNone);
+  work(1s, kSome);
+  pass(57s, kSome);
+  EXPECT_FALSE(clock_.has_run_out());
+  pass(1s, kSome);
   EXPECT_TRUE(clock_.has_run_out());
 }
 

@@ -1,4 +1,4 @@
-#include "control/uplink_meter.h"
+#include "control/fleet/uplink_meter.h"
 
 #include <gtest/gtest.h>
 

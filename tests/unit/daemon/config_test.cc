@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "ca/authority.h"
+#include "daemon/check.h"
 #include "support/scratch.h"
 
 namespace gangway::daemon {
@@ -45,6 +46,32 @@ class ConfigTest : public testing::Test {
   Scratch scratch_;
 };
 
+TEST_F(ConfigTest, ACheckFindsSettingsThatNameNothing) {
+  const std::string good = std::string(kHost) + R"toml([guests]
+libvirt_uri = "qemu:///system"
+allow = ["/dev/guests", "devices/disk[network]", "source/host", "disk/auth", "auth/secret[ceph]",
+         "gl/@rendernode", "domain/qemu:commandline", "qemu:commandline/qemu:arg", "name/text()",
+         "interface/script", "devices/interface[user]", "replace-definitions"]
+[hooks]
+before_move = ["sh", "-c", "true"]
+after_move = ["/bin/true"]
+)toml";
+  const auto check = [&](const char* from, const char* to) {
+    const Config config = read(absl::StrReplaceAll(good, {{from, to}}));
+    check_references(scratch_ / "d.toml", config);
+  };
+  check("qemu:///system", "qemu+unix:///system?socket=/run/other");
+  for (const auto& each : {std::array{"qemu:///", "qemu://", "three slashes"},
+                           {"[network]", "[netwrok]", "no type \"netwrok\""},
+                           {"source/host", "sorce/host", "no element \"sorce\""},
+                           {"@rendernode", "@render", "no attribute"},
+                           {"replace-definitions", "replace_definitions", "is not an absolute"},
+                           {"/bin/true", "/bin/no-such-hook", "no executable file"},
+                           {"\"sh\"", "\"no-such-hook\"", "in PATH"}}) {
+    EXPECT_THAT([&] { check(each[0], each[1]); }, Fails(Error::kInvalid, each[2]));
+  }
+}
+
 TEST_F(ConfigTest, ReadsBothKindsOfHost) {
   const Config host = read(kHost);
   EXPECT_EQ(host.data_dir, scratch_ / "data");
@@ -67,6 +94,19 @@ TEST_F(ConfigTest, OneFileServesAllHosts) {
             sysconf(_SC_PHYS_PAGES) * kPageSize / 2);
   for (const char* share : {"0%", "101%", "nan%", "%"})
     expect_refused(kHost, "1GiB", share, "d.toml:5: memory: a share must be");
+}
+
+TEST_F(ConfigTest, ReadsIpv6AddressesAndSubnets) {
+  const auto own = [&](const char* given) {
+    return read(absl::StrReplaceAll(kHost, {{"10.1.0.1", given}})).address;
+  };
+  EXPECT_EQ(own("[FD00:0::0001]"), "[fd00::1]:7420");
+  EXPECT_EQ(own("[::/126]"), "[::1]:7420");
+  expect_refused(kHost, "10.1.0.1", "fd00::1", "or [fd00::1]:7420 for IPv6");
+  expect_refused(kHost, "10.1.0.1", "[fd00::g]", "is not an address");
+  expect_refused(kHost, "10.1.0.1", "[fe80::1%lo]", "is link-local");
+  expect_refused(kHost, "10.1.0.1", "[0::0]", "must be one that other hosts can reach");
+  expect_refused(kHost, "10.1.0.1", "[fd00::/129]", "is not a subnet");
 }
 
 TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {

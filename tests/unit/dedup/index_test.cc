@@ -3,51 +3,90 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <barrier>
+#include <thread>
+
 namespace gangway::dedup {
 namespace {
 
 constexpr page::Fingerprint kFingerprint = 12345;
 constexpr std::nullopt_t kYours = std::nullopt;
 
+std::optional<Index::Entry> claim(Index& index, page::Fingerprint fingerprint, Index::Host claimant,
+                                  std::optional<Index::Entry> failed = {}) {
+  std::vector<Index::Entry> all_failed;
+  if (failed) all_failed.push_back(*failed);
+  return index.claim({&fingerprint, 1}, claimant, all_failed).at(0);
+}
+
 TEST(Indexes, GiveAPageToItsFirstClaimantAndOnlyOnce) {
   Index index;
-  EXPECT_EQ(index.claim(kFingerprint, 2), kYours);
-  EXPECT_EQ(index.claim(kFingerprint, 3).value().holder, 2);
-  EXPECT_EQ(index.claim(kFingerprint, 2).value().holder, 2);
-  EXPECT_EQ(index.claim(kFingerprint + kShards, 3), kYours);
+  EXPECT_EQ(claim(index, kFingerprint, 2), kYours);
+  EXPECT_EQ(claim(index, kFingerprint, 3).value().holder, 2);
+  EXPECT_EQ(claim(index, kFingerprint, 2).value().holder, 2);
+  EXPECT_EQ(claim(index, kFingerprint + kShards, 3), kYours);
+}
+
+TEST(Indexes, GiveAPageThatOneClaimRepeatsToItsFirstMention) {
+  Index index;
+  const auto answers = index.claim(std::vector<page::Fingerprint>{7, 8, 7}, 1);
+  EXPECT_THAT(answers, testing::ElementsAre(kYours, kYours, Index::Entry{1, 1}));
+}
+
+// Run it under ThreadSanitizer too.
+TEST(Indexes, GiveEachPageToOneOfManyThreads) {
+  constexpr size_t kThreads = 8;
+  constexpr size_t kPages = 200 * 512;
+  Index index;
+  std::vector<page::Fingerprint> all(kPages);
+  std::iota(all.begin(), all.end(), 1);
+  std::vector<std::atomic<int>> winners(kPages);
+  std::barrier together(kThreads);
+  const auto claim_all = [&](Index::Host host) {
+    for (size_t at = 0; at < kPages; at += 512) {
+      together.arrive_and_wait();
+      const auto answers = index.claim(std::span(all).subspan(at, 512), host);
+      for (size_t k = 0; k < answers.size(); ++k) winners[at + k] += !answers[k];
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (size_t host = 1; host <= kThreads; ++host) threads.emplace_back(claim_all, host);
+  threads.clear();
+  EXPECT_EQ(std::ranges::count_if(winners, [](const auto& count) { return count == 1; }), kPages);
+  EXPECT_EQ(index.memory_of_arrivals() % kPages, 0);
 }
 
 TEST(Indexes, LetOnlyOneOfTheDisappointedTakeAHoldersPlace) {
   Index index;
-  index.claim(kFingerprint, 1);
-  const auto failed = index.claim(kFingerprint, 2);
-  EXPECT_EQ(index.claim(kFingerprint, 2, failed), kYours);
-  EXPECT_EQ(index.claim(kFingerprint, 3, failed).value().holder, 2);
+  claim(index, kFingerprint, 1);
+  const auto failed = claim(index, kFingerprint, 2);
+  EXPECT_EQ(claim(index, kFingerprint, 2, failed), kYours);
+  EXPECT_EQ(claim(index, kFingerprint, 3, failed).value().holder, 2);
 }
 
 TEST(Indexes, IgnoreADisappointmentInAHolderThatHasClaimedAgainSince) {
   Index index;
-  index.claim(kFingerprint, 1);
-  const auto failed = index.claim(kFingerprint, 2);
-  EXPECT_EQ(index.claim(kFingerprint, 1, failed), kYours);
-  EXPECT_EQ(index.claim(kFingerprint, 2, failed).value().holder, 1);
+  claim(index, kFingerprint, 1);
+  const auto failed = claim(index, kFingerprint, 2);
+  EXPECT_EQ(claim(index, kFingerprint, 1, failed), kYours);
+  EXPECT_EQ(claim(index, kFingerprint, 2, failed).value().holder, 1);
 }
 
 TEST(Indexes, PreferAStoredPageToALentOne) {
   Index index;
-  index.announce(kFingerprint, 1, /*stored=*/false);
-  index.announce(kFingerprint, 2, /*stored=*/true);
-  index.announce(kFingerprint, 3, /*stored=*/false);
-  EXPECT_EQ(index.claim(kFingerprint, 4).value().holder, 2);
+  index.announce({&kFingerprint, 1}, 1, /*stored=*/false);
+  index.announce({&kFingerprint, 1}, 2, /*stored=*/true);
+  index.announce({&kFingerprint, 1}, 3, /*stored=*/false);
+  EXPECT_EQ(claim(index, kFingerprint, 4).value().holder, 2);
 }
 
 TEST(Indexes, DropOneShardAlone) {
   Index index;
-  index.claim(kFingerprint, 1);
-  index.claim(kFingerprint + 1, 1);
+  claim(index, kFingerprint, 1);
+  claim(index, kFingerprint + 1, 1);
   index.drop(shard_of(kFingerprint));
-  EXPECT_EQ(index.claim(kFingerprint, 2), kYours);
-  EXPECT_NE(index.claim(kFingerprint + 1, 2), kYours);
+  EXPECT_EQ(claim(index, kFingerprint, 2), kYours);
+  EXPECT_NE(claim(index, kFingerprint + 1, 2), kYours);
 }
 
 std::vector<std::string> rack_of(size_t size) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "proto/ledger.pb.h"
+#include "proto/places.pb.h"
 
 namespace gangway::etcd {
 namespace {

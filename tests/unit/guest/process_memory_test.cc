@@ -95,6 +95,28 @@ TEST(ProcessMemory, IsSweptWithoutFillingSharedMemory) {
   EXPECT_THAT(is_allocated, testing::Each(0));
 }
 
+TEST(ProcessMemory, FindsTheFewChunksThatAreUsedAmongManyHoles) {
+  constexpr PageNumber kPages = 8 * kGiB / kPageSize, kFirst = 700, kSecond = kPages - 1;
+  for (const bool is_shared : {false, true}) {
+    const Block low = map_ram(1000), high = map_ram(kPages - 1000);
+    if (is_shared) map_file_over(high, MAP_SHARED, "");
+    ::madvise(pointer_to(low), low.bytes, MADV_NOHUGEPAGE);
+    ::madvise(pointer_to(high), high.bytes, MADV_NOHUGEPAGE);
+    ProcessMemory memory(self(), {low, high});
+    page::DigestTable table(kPages);
+    memory.write(std::array{kFirst, kSecond}, as_bytes(pages_from(1, 2)));
+    table.set(9000, page::hash_pages(as_bytes(page_numbered(1)))[0]);
+
+    EXPECT_EQ(memory.end_of_hole({0, kPages}), kFirst);
+    EXPECT_EQ(memory.end_of_hole({kFirst + 1, kPages}), kSecond);
+    EXPECT_EQ(memory.end_of_hole({kFirst + 1, 5000}), 5000);
+    EXPECT_EQ(result_of(UsedMemory::find(memory, table, compute())).pages(), 3 * 512);
+    EXPECT_THAT(result_of(sweep(memory, table, Priority::kNormal)),
+                testing::ElementsAre(kFirst, 9000, kSecond));
+    for (const Block& block : {low, high}) ::munmap(pointer_to(block), block.bytes);
+  }
+}
+
 TEST(ProcessMemory, IsSweptRightlyAfterABlockHasBeenExchanged) {
   for (const bool was_a_file : {false, true}) {
     const Block block = map_ram(8);

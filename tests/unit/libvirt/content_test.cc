@@ -48,6 +48,28 @@ class KeptDigests : public testing::Test {
   const Path image_ = Path(testing::TempDir()) / ("digest-" + std::to_string(::getpid()));
 };
 
+TEST_F(KeptDigests, TakeHolesForZerosWithoutReadingThem) {
+  const auto bytes_read = [] {
+    std::string name;
+    uint64_t bytes = 0;
+    std::ifstream("/proc/self/io") >> name >> bytes;
+    return bytes;
+  };
+  std::string content(64 * kMiB + 7, '\0');
+  content.replace(0, 5, "first");
+  content[20 * kMiB - 1] = 'x';
+  std::filesystem::resize_file(image_, content.size());
+  File::open(image_, O_WRONLY).write_at(20 * kMiB - 1, as_bytes(std::string_view("x")));
+  const uint64_t before = bytes_read();
+  const auto of_sparse = await_digest();
+  EXPECT_LT(bytes_read() - before, 12 * kMiB);
+  replace_file(image_, content);
+  EXPECT_EQ(await_digest(), of_sparse);
+  content[40 * kMiB] = 'y';
+  replace_file(image_, content);
+  EXPECT_NE(await_digest(), of_sparse);
+}
+
 TEST_F(KeptDigests, OutlastALabelling) {
   const auto digest = await_digest();
   const auto labelling = expect_labelling({image_});

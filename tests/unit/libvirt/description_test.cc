@@ -46,6 +46,21 @@ TEST(Description, HasTheNameSizeAndLabels) {
   EXPECT_FALSE(read("<metadata><x:guest xmlns:x='other' isolated='true'/></metadata>").isolated());
 }
 
+TEST(Description, LeavesOutTheMemoryThatIsNeitherPluggedNorRequested) {
+  const auto with = [](const char* model, const char* state) {
+    return read(fmt::format(
+        "<devices><memory model='{}'><target><size>1024</size>{}</target></memory></devices>",
+        model, state));
+  };
+  EXPECT_EQ(with("virtio-mem", "<requested>0</requested>").memory_bytes(), 1024 << 10);
+  EXPECT_EQ(with("virtio-mem", "<requested>256</requested><current>0</current>").memory_bytes(),
+            1280 << 10);
+  const auto shrinking = with("virtio-mem", "<requested>0</requested><current>768</current>");
+  EXPECT_EQ(shrinking.memory_bytes(), 1792 << 10);
+  EXPECT_EQ(shrinking.libvirt().unplugged_bytes(), 256 << 10);
+  EXPECT_EQ(with("dimm", "").memory_bytes(), 2048 << 10);
+}
+
 TEST(Description, WrongLabelsIsolateTheDomain) {
   for (const char* wrong : {"isolated='true'", "tenant='t' isolated='yes'", "group='a b'"}) {
     const auto guest = read(labels(wrong));

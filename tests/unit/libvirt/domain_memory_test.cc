@@ -89,29 +89,33 @@ TEST_F(Annex, LeavesOnlyChangedPagesInTheDeviceState) {
   source_.fill_annex(small_);
   const std::vector<PageNumber> moved{kFirst, kFirst + 1};
   destination_.write(moved, as_bytes(read(source_, moved)));
-  const std::string stream =
-      "a" + page_numbered(1001) + "b" + page_numbered(7) + page_numbered(1000) + "c";
+  small_["acpi"] = page_numbered(1001) + page_numbered(7) + zero_pages(1) + page_numbered(1000);
   proto::DomainState state;
-  state.set_stream(stream);
-  const std::vector<size_t> offsets{1, 2 + kPageSize, 2 + 2 * kPageSize};
-  EXPECT_EQ(source_.refer_to_annex(state, offsets), 1);
-  EXPECT_TRUE(state.stream() == "ab" + page_numbered(7) + "c");
-  EXPECT_TRUE(destination_.whole_stream(state) == stream);
+  EXPECT_EQ(source_.add_small_blocks(small_, state), 1);
+  EXPECT_LT(state.ByteSizeLong(), kPageSize + 100);
+  EXPECT_TRUE(destination_.small_blocks_of(state) == small_);
 }
 
-TEST_F(Annex, RefusesGarbledReferences) {
+TEST_F(Annex, RefusesGarbledSmallBlocks) {
   source_.fill_annex(small_);
-  using References = std::vector<std::pair<uint32_t, uint32_t>>;
-  for (const References& references :
-       {References{{4, 0}}, References{{0, 2}}, References{{2, 0}, {1, 0}}, References(30'000)}) {
+  using Codes = std::vector<uint32_t>;
+  const auto state_of = [](const Codes& codes, size_t other_bytes, int blocks = 1) {
     proto::DomainState state;
-    state.set_stream("abc");
-    for (const auto& [offset, page] : references) {
-      proto::DomainState::Reference& reference = *state.add_references();
-      reference.set_offset(offset);
-      reference.set_page(page);
+    for (int i = 0; i < blocks; ++i) {
+      proto::DomainState::SmallBlock& block = *state.add_small_blocks();
+      block.set_name(std::to_string(i));
+      block.mutable_pages()->Add(codes.begin(), codes.end());
+      block.set_other_pages(std::string(other_bytes, 'o'));
     }
-    EXPECT_THROW(source_.whole_stream(state), Error);
+    return state;
+  };
+  EXPECT_EQ(source_.small_blocks_of(state_of({0, 1, 3}, kPageSize)).at("0").size(), 3 * kPageSize);
+  proto::DomainState twice = state_of({0}, 0, 2);
+  twice.mutable_small_blocks(1)->set_name("0");
+  for (const proto::DomainState& state :
+       {state_of({}, 0), state_of({4}, 0), state_of({UINT32_MAX}, 0), state_of({1}, 10),
+        state_of({0}, kPageSize), state_of(Codes(513), 0), state_of(Codes(512), 0, 49), twice}) {
+    EXPECT_THROW(source_.small_blocks_of(state), Error);
   }
 }
 

@@ -62,6 +62,21 @@ TEST(RamBlocks, NeedNamesOnlyIfTheirSizesAreEqual) {
   EXPECT_THAT(find_own, testing::ThrowsMessage<Error>(testing::HasSubstr("names were not found")));
 }
 
+TEST(RamBlocks, AreFoundAnywhereInAHeapOfAnySize) {
+  constexpr uint64_t kHeapBytes = 4 * kGiB;
+  auto* heap = static_cast<char*>(::mmap(nullptr, kHeapBytes, PROT_READ | PROT_WRITE,
+                                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  auto* second = new (heap + 8) FakeRamBlock(6 * kMiB, "ram-node1");
+  for (uint64_t at = 3 * kGiB; at < 3 * kGiB + kMiB; at += kPageSize) {  // one is between two parts
+    if (at % (128 * kKiB) != 0 && (reinterpret_cast<uintptr_t>(heap) + at) % kMiB != 0) continue;
+    auto* first = new (heap + at - 16) FakeRamBlock(6 * kMiB, "ram-node0");
+    EXPECT_THAT(find_own(), ElementsAre(first->block(), second->block()));
+    std::destroy_at(first);
+  }
+  std::destroy_at(second);
+  ::munmap(heap, kHeapBytes);
+}
+
 TEST(RamBlocks, PassOverAHeapThatCannotBeRead) {
   // It stands for one that has gone since it was listed.
   void* heap = ::mmap(nullptr, 4 * kPageSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

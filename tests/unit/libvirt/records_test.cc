@@ -28,6 +28,7 @@ class Records : public testing::Test {
     ::munmap(ram_, kRamBytes);
     ::explicit_bzero(blocks_, sizeof blocks_);
     ::explicit_bzero(&saver_, sizeof saver_);
+    ::explicit_bzero(&device_, sizeof device_);
   }
 
   void add(size_t index, std::string_view name, const void* memory, uint64_t bytes) {
@@ -37,6 +38,7 @@ class Records : public testing::Test {
     record.address = address_of(memory);
     record.bytes = record.max_bytes = bytes;
     record.link_to_it = address_of(&link);
+    record.flags = name.empty() ? 0 : QemuRamBlock::kMigrates;
     name.copy(record.padded_name, name.size());
   }
 
@@ -55,17 +57,40 @@ class Records : public testing::Test {
     QemuRamBlock record;
   } blocks_[4] = {};
   uint64_t first_saver_ = address_of(&saver_);
-  struct {
+  struct Saver {
     uint64_t next;
     uint64_t link_to_it;
     char name[256];
     uint32_t instance;
-  } saver_{0, address_of(&first_saver_), "ram", 0};
+    uint32_t unused[5];
+    uint64_t handlers;
+  };
+  Saver saver_{0, address_of(&first_saver_), "ram", 0, {}, 1};
+  Saver device_{0, address_of(&saver_.next), "0000:00:05.0/vfio"};
 };
 
-TEST_F(Records, HaveTheSmallBlocksThatMigrate) {
+TEST_F(Records, HaveTheBlocksThatMigrate) {
   EXPECT_TRUE(find().read_small_blocks() == (SmallBlocks{{"pc.bios", bios_}, {"pc.rom", rom_}}));
+  EXPECT_EQ(find().list_large_blocks(), (LargeBlocks{{"pc.ram", kRamBytes}}));
   EXPECT_THAT(find().devices(), ElementsAre("ram 0"));
+}
+
+TEST_F(Records, TakeOnlyTheSmallBlocksWhoseSizeIsRight) {
+  const SmallBlocks sent{{"pc.bios", pages_from(3000, 2)},
+                         {"pc.rom", pages_from(4000, 2)},
+                         {"", page_numbered(5000)},
+                         {"other", page_numbered(6000)}};
+  EXPECT_THAT(find().write_small_blocks(sent), ElementsAre("pc.bios"));
+  EXPECT_TRUE(bios_ == sent.at("pc.bios") && rom_ == page_numbered(2000));
+}
+
+TEST_F(Records, NameADeviceThatTheSaveWouldLeaveOut) {
+  saver_.next = address_of(&device_);
+  EXPECT_EQ(find().find_unsaved_device(), "");
+  device_.handlers = 1;
+  EXPECT_EQ(find().find_unsaved_device(), "0000:00:05.0/vfio");
+  saver_.handlers = 0;
+  EXPECT_THROW(find().find_unsaved_device(), Error) << "the records have another form";
 }
 
 TEST_F(Records, ShowABlockThatHasChangedOrGone) {

@@ -56,7 +56,7 @@ class Throttling : public testing::Test {
 TEST_F(Throttling, EndsWhenToldToOrWhenItIsNotRenewed) {
   Throttle throttle(guest_);
   for (const bool told : {true, false}) {
-    EXPECT_TRUE(eventually([&] { return throttle.set(0.99), is_held(); }));
+    EXPECT_TRUE(eventually([&] { return throttle.set(0.99, now() + 2s), is_held(); }));
     if (told) throttle.set(0);
     EXPECT_TRUE(told ? stays_free() : eventually([&] { return stays_free(); }));
   }
@@ -64,7 +64,8 @@ TEST_F(Throttling, EndsWhenToldToOrWhenItIsNotRenewed) {
 
 TEST_F(Throttling, EndsWithTheDaemon) {
   const pid_t daemon = start_child([&] {
-    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms)) throttle.set(0.99);
+    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms))
+      throttle.set(0.99, now() + 2s);
   });
   EXPECT_TRUE(eventually([&] { return is_held(); }));
   ::kill(daemon, SIGKILL);
@@ -75,7 +76,8 @@ TEST_F(Throttling, EndsWithTheDaemon) {
 TEST_F(Throttling, EndsThoughWhoeverHoldsTheGuestIsStopped) {
   const pid_t daemon = start_child([&] {
     ::setpgid(0, 0);
-    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms)) throttle.set(0.99);
+    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms))
+      throttle.set(0.99, now() + 2s);
   });
   EXPECT_TRUE(eventually([&] { return is_held(); }));
   ::kill(-daemon, SIGSTOP);
@@ -96,7 +98,7 @@ TEST_F(Throttling, TakesItsCoreFromAGuestInAnyGroup) {
   if (!is_allowed) GTEST_SKIP() << "no process may have a real-time priority here";
   Throttle throttle(guest_);
   EXPECT_TRUE(eventually([&] {
-    throttle.set(0.99);
+    throttle.set(0.99, now() + 2s);
     constexpr std::string_view kField = "TracerPid:";
     const std::string text = status();
     const pid_t tracer = std::stoi(text.substr(text.find(kField) + kField.size()));
@@ -106,7 +108,7 @@ TEST_F(Throttling, TakesItsCoreFromAGuestInAnyGroup) {
 
 TEST(Throttle, SaysSoIfItFindsNoProcessor) {
   Throttle throttle(guest::Process::open(::getpid()).value());
-  EXPECT_THAT([&] { throttle.set(0.5); },
+  EXPECT_THAT([&] { throttle.set(0.5, now() + 1min); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("cannot be throttled")));
 }
 

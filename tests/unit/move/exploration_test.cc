@@ -218,7 +218,7 @@ class Explorer {
     }
   }
 
-  // As control/controllers/uncommitted_moves.cc.
+  // As control/recover/uncommitted_moves.cc.
   void fall_back(State& state, const GuestRecord& guest) {
     const int source = number_of(guest.uncommitted().move().source());
     write(state, is_domain_ || guest.uncommitted().source_boot_id() != self(state, source).boot_id

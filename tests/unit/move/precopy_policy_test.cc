@@ -23,8 +23,9 @@ struct Outcome {
 };
 
 // A guest that writes evenly to `hot` pages. Rates are in pages a second.
-Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = true) {
-  PrecopyPolicy policy = make_policy();
+Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = true,
+                 double steady_throttle = SlowdownMeter::kNoLimit) {
+  PrecopyPolicy policy(kBudget, 8 * kGiB, 1, {}, steady_throttle);
   Outcome outcome;
   for (size_t due = hot; outcome.step == Step::kSendAgain && outcome.rounds < 1000;
        ++outcome.rounds) {
@@ -36,6 +37,25 @@ Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = tr
     due = left;
   }
   return outcome;
+}
+
+TEST(PrecopyPolicy, UnderALimitOnSlowdownOnlyShortRoundsGetAHardThrottle) {
+  constexpr double kLink = 10'000, kSteady = 0.25;
+  const auto under_limit = [&](double hot, double writes, double steady = kSteady) {
+    return pre_copy(hot, writes, kLink, /*can_be_slowed=*/true, steady);
+  };
+  const Outcome gentle = under_limit(10 * kLink, 1.1 * kLink);
+  EXPECT_EQ(gentle.step, Step::kSwitchOver);
+  const Outcome brief = under_limit(kLink / 2, 5 * kLink);
+  EXPECT_EQ(brief.step, Step::kSwitchOver);
+  EXPECT_GT(brief.throttle, 0.8);
+  const Outcome hopeless = under_limit(10 * kLink, 5 * kLink);
+  EXPECT_EQ(hopeless.step, Step::kGiveUp);
+  EXPECT_EQ(hopeless.throttle, kSteady);
+  EXPECT_LE(hopeless.rounds, 8);
+  const Outcome never = under_limit(kLink / 2, 5 * kLink, 0);
+  EXPECT_EQ(never.step, Step::kGiveUp);
+  EXPECT_EQ(never.throttle, 0);
 }
 
 TEST(PrecopyPolicy, ALimitThatWasRaisedForAFullReadIsNotSpentOnHotPages) {
@@ -191,15 +211,34 @@ TEST(PrecopyPolicy, QuietsOnceMoreIfTooMuchHasBeenWrittenSince) {
 }
 
 TEST(PrecopyPolicy, ChecksAheadTowardsTheEndOfTheFirstPass) {
-  EXPECT_FALSE(make_policy().should_check_ahead(0, 2'000'000, 0s));
-  EXPECT_FALSE(make_policy().should_check_ahead(1'000'000, 1'000'000, 20s));
-  EXPECT_TRUE(make_policy().should_check_ahead(1'900'000, 100'000, 38s));
+  EXPECT_FALSE(PrecopyPolicy::should_check_ahead({0, 2'000'000, 0s}, 2'000'000));
+  EXPECT_FALSE(PrecopyPolicy::should_check_ahead({1'000'000, 1'000'000, 20s}, 2'000'000));
+  EXPECT_TRUE(PrecopyPolicy::should_check_ahead({1'900'000, 100'000, 38s}, 2'000'000));
+  EXPECT_FALSE(PrecopyPolicy::should_check_ahead({1'900'000, 100'000, 38s}, 1000));
 }
 
-TEST(PrecopyPolicy, BeginsQemusPassInTimeToEndWithTheFirst) {
-  EXPECT_FALSE(PrecopyPolicy::should_begin_own_pass(0, 1'500'000, 1s));
-  EXPECT_FALSE(PrecopyPolicy::should_begin_own_pass(1'000'000, 500'000, 40s));
-  EXPECT_TRUE(PrecopyPolicy::should_begin_own_pass(1'250'000, 250'000, 50s));
+TEST(PrecopyPolicy, QuiescesEarlyIfThePassIsShortOrTheGuestWritesLittle) {
+  EXPECT_TRUE(make_policy().should_quiesce_early({500'000, 1'500'000, 1s}, 10ms));
+  EXPECT_TRUE(make_policy().should_quiesce_early({250'000, 1'750'000, 1s}, 500us));
+  EXPECT_FALSE(make_policy().should_quiesce_early({250'000, 1'750'000, 1s}, 10ms));
+  EXPECT_FALSE(make_policy().should_quiesce_early({100'000, 1'900'000, 2s}, 0s));
+}
+
+TEST(PrecopyPolicy, StopsAGuestAgainOnlyToShortenItsPause) {
+  DowntimeBudget budget(300ms);
+  budget.charge_quiet_stop(8ms);
+  const PrecopyPolicy policy(budget, 8 * kGiB, 1);
+  EXPECT_TRUE(policy.is_worth_another_stop(40ms, 2ms));
+  EXPECT_FALSE(policy.is_worth_another_stop(15ms, 2ms));
+  EXPECT_FALSE(policy.is_worth_another_stop(40ms, 35ms));
+}
+
+TEST(PrecopyPolicy, HasTheDestinationCheckAgainOnlyWhileItsNewPagesBecomeFewer) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_FALSE(policy.should_check_again(5000, 2ms));
+  EXPECT_TRUE(policy.should_check_again(100'000, 50ms));
+  EXPECT_TRUE(policy.should_check_again(20'000, 10ms));
+  EXPECT_FALSE(policy.should_check_again(19'000, 10ms));
 }
 
 TEST(PrecopyPolicy, PartsGuestsWhosePausesMadeEachOtherLate) {
@@ -229,6 +268,98 @@ TEST(DowntimeBudget, ItsPartsAddUpToLessThanTheLimit) {
       EXPECT_EQ(budget.handover_fits(), handover < 100ms);
     }
   }
+}
+
+// Its rounds always seem to fit.
+constexpr PrecopyPolicy::Round kShortRound{.sent = 300, .took = 5ms, .left = 300, .now = Time(1h)};
+constexpr PrecopyPolicy::LatePause kManyPages{.final_pages = 12'000, .took = kMaxPause};
+constexpr PrecopyPolicy::LatePause kFewPages{.final_pages = 300, .took = kMaxPause};
+
+std::vector<Step> steps_to_pause(PrecopyPolicy& policy) {
+  std::vector<Step> steps;
+  while (steps.size() < 10 &&
+         steps.emplace_back(policy.after_round(kShortRound)) != Step::kSwitchOver)
+    continue;
+  return steps;
+}
+
+// Each pause is that of a new move.
+std::vector<double> throttles_in_three_pauses(PrecopyPolicy::LatePause pause) {
+  std::vector<double> throttles;
+  LatePauses::History history;
+  while (throttles.size() < 3) {
+    PrecopyPolicy policy(kBudget, 8 * kGiB, 1, history);
+    EXPECT_EQ(steps_to_pause(policy).back(), Step::kSwitchOver);
+    throttles.push_back(std::round(100 * policy.throttle()));
+    policy.after_late_pause(pause);
+    history = policy.late_pauses();
+  }
+  return throttles;
+}
+
+TEST(PrecopyPolicy, ThrottlesHarderAfterEachPauseThatTheGuestsWritesMadeLate) {
+  EXPECT_THAT(throttles_in_three_pauses(kManyPages), testing::ElementsAre(0, 90, 99));
+  EXPECT_THAT(throttles_in_three_pauses({.pages_to_read = 250'000, .took = kMaxPause}),
+              testing::ElementsAre(0, 90, 99));
+}
+
+TEST(PrecopyPolicy, ThrottlesALightWriterOnlyForItsLastPauseAndAStillGuestNever) {
+  EXPECT_THAT(throttles_in_three_pauses(kFewPages), testing::ElementsAre(0, 0, 90));
+  EXPECT_THAT(throttles_in_three_pauses({.final_pages = 12'000, .took = 20ms}),
+              testing::ElementsAre(0, 0, 90));
+  EXPECT_THAT(throttles_in_three_pauses({.took = kMaxPause}), testing::ElementsAre(0, 0, 0));
+}
+
+TEST(PrecopyPolicy, AfterALatePauseThrottlesOnlyWhenAllElseIsReadyAndThenLetsReadsLand) {
+  PrecopyPolicy policy = make_policy();
+  policy.after_late_pause(kManyPages);
+  policy.after_cancellation(Time());
+  PrecopyPolicy::Round unprepared = kShortRound;
+  unprepared.prepared = false;
+  EXPECT_EQ(policy.after_round(unprepared), Step::kWait);
+  EXPECT_EQ(policy.throttle(), 0);
+  EXPECT_THAT(steps_to_pause(policy),
+              testing::ElementsAre(Step::kSendAgain, Step::kQuiesce, Step::kSwitchOver));
+}
+
+// Its host needs 150 ms for a few pages, but for one round in ten.
+Duration wait_for_last_stop(PrecopyPolicy& policy, Duration slow_for) {
+  policy.after_late_pause(kFewPages);
+  policy.after_late_pause(kFewPages);
+  policy.save_last_stop(1min);
+  PrecopyPolicy::Round round{.sent = 300, .left = 300, .left_at_cap = 4ms};
+  Duration throttled{};
+  for (int i = 1;; ++i) {
+    round.took = round.now < Time() + slow_for && i % 10 != 0 ? 150ms : 8ms;
+    round.now += round.took;
+    if (policy.throttle() > 0) throttled += round.took;
+    if (policy.after_round(round) == Step::kSwitchOver) break;
+  }
+  EXPECT_LT(throttled, 1s);
+  EXPECT_NEAR(policy.throttle(), 0.9, 0.01);
+  return round.now - Time();
+}
+
+TEST(PrecopyPolicy, SavesALastStopUntilRoundsAreQuick) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_THAT(wait_for_last_stop(policy, 45s), testing::AllOf(testing::Gt(45s), testing::Lt(46s)));
+  EXPECT_TRUE(policy.has_quick_rounds());
+}
+
+TEST(PrecopyPolicy, SpendsALastStopOnceWaitingIsHopeless) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_THAT(wait_for_last_stop(policy, 1h), testing::AllOf(testing::Gt(1min), testing::Lt(70s)));
+  EXPECT_FALSE(policy.has_quick_rounds());
+}
+
+TEST(LatePauses, AreForgottenInTimeAndUnderALongerLimit) {
+  LatePauses late;
+  const InstanceId guest{1};
+  late.note(guest, {.count = 1, .throttle = 0.9}, kMaxPause, Time());
+  EXPECT_EQ(late.of(guest, kMaxPause, Time(1min)).count, 1);
+  EXPECT_EQ(late.of(InstanceId{2}, kMaxPause, Time(1min)).count, 0);
+  EXPECT_EQ(late.of(guest, 2 * kMaxPause, Time(1min)).count, 0);
+  EXPECT_EQ(late.of(guest, kMaxPause, Time(1h)).count, 0);
 }
 
 }  // namespace

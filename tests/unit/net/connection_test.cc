@@ -3,9 +3,11 @@
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
+#include "net/peer_revoked.h"
 #include "net/resolve.h"
 #include "net/tls_stream.h"
 #include "proto/move.pb.h"
+#include "support/held_workers.h"
 #include "support/loopback.h"
 
 namespace gangway::net {
@@ -30,6 +32,10 @@ Buffer patterned(size_t size) {
 
 std::string words(std::vector<uint32_t> values) {
   return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(uint32_t)};
+}
+
+Task<> send_text(TlsStream& stream, const std::string& text) {
+  return stream.send({Buffer::copy_of(as_bytes(text))});
 }
 
 // The server echoes BeginMove with its payload, never answers Prepare, and refuses Pausing.
@@ -61,8 +67,7 @@ class Connections : public testing::Test {
       mute_.emplace(co_await acceptor.async_accept(asio::use_awaitable),
                     server_.credentials().context(), TlsStream::Side::kServer);
       co_await mute_->handshake();
-      mute_->write(as_bytes(greeting()));
-      co_await mute_->drain();
+      co_await send_text(*mute_, greeting());
     });
     return result_of(from.dial("server", address, 20s));
   }
@@ -81,8 +86,7 @@ class Connections : public testing::Test {
   }
   static void expect_hang_up_after(TlsStream& peer, const std::string& bytes) {
     const auto converse = [&]() -> Task<> {
-      peer.write(as_bytes(bytes));
-      co_await peer.drain();
+      co_await send_text(peer, bytes);
       for (std::array<uint8_t, 1> byte{};;) co_await peer.read(byte);
     };
     EXPECT_TRUE(result_of(try_await(converse())));
@@ -120,7 +124,7 @@ TEST_F(Connections, TheKernelProbesBothEndsWithinMinutes) {
 
 TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
   const ConnectionPtr connection = dial(client_);
-  for (const size_t around : {size_t{40}, TlsStream::kRecordSize, 256 * kKiB}) {
+  for (const size_t around : {size_t{40}, TlsSocket::kRecordSize, 256 * kKiB}) {
     for (size_t size = around - 40; size <= around + 4; ++size) {
       const Buffer sent = patterned(size);
       const auto reply = result_of(connection->call_with<BeginMove>(numbered(size), sent));
@@ -128,6 +132,35 @@ TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
       EXPECT_TRUE(std::ranges::equal(reply.payload.span(), sent.span())) << size;
     }
   }
+}
+
+TEST_F(Connections, AreResetAtOnceEvenIfTheirWorkerIsBusy) {
+  const ConnectionPtr connection = dial_mute_peer(client_);
+  connection->tell(numbered(1), patterned(kMiB));
+  std::array<uint8_t, 16> start{};
+  result_of(mute_->read(start));
+
+  const HeldWorkers workers;
+  connection->close("its grants are released now");
+  const auto read_all = [&]() -> Task<> {
+    for (;;) co_await mute_->read(start);
+  };
+  EXPECT_THROW(result_of(read_all()), Error);
+}
+
+TEST_F(Connections, SendAShortMessageWithoutTheirWorker) {
+  const std::unique_ptr<TlsStream> stream = raw_peer();
+  result_of(send_text(*stream, greeting()));
+  std::array<uint8_t, 8> theirs{};
+  result_of(stream->read(theirs));
+  stream->expect(kMiB);
+  ASSERT_TRUE(stream->has_worker());
+  HeldWorkers workers;
+  result_of(send_text(*stream, words({kPing})));
+  workers.release();
+  uint32_t answer = 0;
+  result_of(stream->read(bytes_of(answer)));
+  EXPECT_EQ(answer, kPong);
 }
 
 TEST_F(Connections, WithLanesCountAsOne) {
@@ -339,6 +372,33 @@ TEST_F(Connections, AreRefusedToAPeerWithoutACertificate) {
   EXPECT_THAT(loopback_.log.text(), HasSubstr("did not return a certificate"));
 }
 
+TEST_F(Connections, TellARevokedPeerFromOneThatHasRevokedUs) {
+  const ca::Authority authority = ca::Authority::create(loopback_.scratch / "other");
+  const TlsFiles outcast_files = authority.issue({"c1", Identity::Role::kControl});
+  TlsFiles member_files = authority.issue({"c2", Identity::Role::kControl});
+  member_files.revoked = authority.revocation_list();
+  authority.revoke("c1");
+  const auto join = [&](const TlsFiles& files) -> Network& {
+    auto& network =
+        forever<Network>(forever<Credentials>(files), loopback_.next_address(), Loopback::kTimeout);
+    network.listen();
+    return network;
+  };
+  Network &outcast = join(outcast_files), &member = join(member_files);
+  const auto outcome = [](Network& from, Network& to) -> Task<std::string> {
+    try {
+      co_await from.dial(to.identity().name, to.address());
+      co_return "connected";
+    } catch (const PeerRevoked&) {
+      co_return "revoked";
+    } catch (const Error&) {
+      co_return "refused";
+    }
+  };
+  EXPECT_EQ(result_of(outcome(member, outcast)), "revoked");
+  EXPECT_EQ(result_of(outcome(outcast, member)), "refused");
+}
+
 TEST_F(Connections, AreRefusedToAnotherVersion) {
   expect_hang_up_after(*raw_peer(), greeting(kProtocolVersion + 1));
   EXPECT_THAT(loopback_.log.text(), HasSubstr("upgrade the older"));
@@ -388,10 +448,9 @@ TEST_F(Connections, GiveSignsOfLifeWhileALongMessageArrives) {
   };
   const auto trickle = [&]() -> Task<> {
     constexpr uint32_t kBytes = 2000;
-    mute_->write(as_bytes(words({8 + kBytes, 0, kBytes})));
+    co_await send_text(*mute_, words({8 + kBytes, 0, kBytes}));
     for (uint32_t sent = 1; sent < kBytes && !heard; ++sent, co_await sleep(10ms)) {
-      mute_->write(as_bytes("x"));
-      co_await mute_->drain();
+      co_await send_text(*mute_, "x");
     }
     connection->close("the test is over");
   };
@@ -457,7 +516,7 @@ TEST_F(Connections, SendNoMoreThanTheirPacerGrantsAndAccountForEveryByte) {
 
 TEST_F(Connections, KeepStuckBytesOnlyWhileTheirGrantsAreRenewed) {
   struct Renewing : Allowance {
-    Task<> renew(size_t bytes, Time, Time) override {
+    Task<> renew(size_t bytes, Time) override {
       EXPECT_EQ(bytes, granted - settled);
       if (++renewals > 2) throw Error(Error::kUnknown, "no leader");
       renewed_at = now();
@@ -475,8 +534,7 @@ TEST_F(Connections, KeepStuckBytesOnlyWhileTheirGrantsAreRenewed) {
   for (int i = 0; i < 32; ++i) connection->tell(numbered(i), patterned(kMiB));
   run_until([&] {  // the peer is heard, though it reads nothing
     if (pacer->closed) return true;
-    mute_->write(as_bytes(words({kPong})));
-    mute_->flush();
+    mute_->send_if_idle(as_bytes(words({kPong})));
     return false;
   });
   EXPECT_THAT(result_of(connection->watch()), HasSubstr("no leader has renewed"));

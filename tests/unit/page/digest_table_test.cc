@@ -45,6 +45,45 @@ TEST(Tables, HaveOneRootHoweverTheyCameToBe) {
   EXPECT_EQ(root_of(stepwise), root_of(at_once));
 }
 
+TEST(Tables, OfAHugeGuestFindTheirFewPagesAndHaveThemInTheRoot) {
+  constexpr size_t kHuge = size_t{1} << 31;
+  DigestTable table(kHuge);
+  std::vector<Digest> roots{root_of(table)};
+  PageSet changed(kHuge);
+  for (const PageNumber page : {5U, 5U + 32768, 1U << 30, (1U << 31) - 1}) {
+    set(table, page, 1);
+    EXPECT_EQ(table.next_nonzero(0), page);
+    EXPECT_TRUE(table.is_zero(0, page));
+    EXPECT_EQ(table.next_nonzero(page + 1), kHuge);
+    EXPECT_THAT(roots, testing::Not(testing::Contains(root_of(table)))) << page;
+    roots.push_back(root_of(table));
+    table.take_changed(changed);
+    EXPECT_TRUE(changed[page]);
+    set(table, page, 0);
+    EXPECT_EQ(root_of(table), roots[0]);
+  }
+  EXPECT_EQ(changed.count(), 4);
+}
+
+TEST(Tables, KnowTheRootThatAnOlderReleaseHasStored) {
+  DigestTable table(kPages);
+  std::string digests(kPages * sizeof(Digest), 0);
+  for (const PageNumber page : {3, 700}) {
+    set(table, page, page);
+    digests.replace(page * sizeof(Digest), sizeof(Digest), as_text(table.digest(page).bytes));
+  }
+  const auto hash = [](std::string_view text) {
+    return std::string(as_text(sha256(as_bytes(text)).bytes));
+  };
+  std::string branches;
+  for (size_t at = 0; at < digests.size(); at += 2048) branches += hash(digests.substr(at, 2048));
+  const std::string stored = hash(hash(branches) + hash("state"));
+  const Digest of_state = sha256(as_bytes(std::string_view("state")));
+  EXPECT_TRUE(result_of(table.has_stored_root(stored, of_state)));
+  set(table, 4, 1);
+  EXPECT_FALSE(result_of(table.has_stored_root(stored, of_state)));
+}
+
 TEST(Tables, CheckOnlyTheChosenPagesInTheirOrder) {
   DigestTable a(kPages);
   DigestTable b(kPages);

@@ -47,7 +47,9 @@ TEST(Fingerprints, AreEqualOnlyWithinOneGangTenantAndAttempt) {
   const Digest digest = by_openssl(page_numbered(1));
   const Fingerprinter fingerprinter(1, 8, "");
   EXPECT_EQ(fingerprinter(digest), Fingerprinter(1, 8, "", 0)(digest));
-  EXPECT_EQ(fingerprinter(digest), Fingerprinter::with_seed(fingerprinter.seed(), 8)(digest));
+  EXPECT_EQ(fingerprinter.keyed(7)(digest), Fingerprinter(1, 8, "").keyed(7)(digest));
+  EXPECT_NE(fingerprinter.keyed(7)(digest), fingerprinter.keyed(8)(digest));
+  EXPECT_NE(fingerprinter.keyed(7)(digest), fingerprinter(digest));
   EXPECT_NE(fingerprinter(digest), Fingerprinter(2, 8, "")(digest));
   EXPECT_NE(fingerprinter(digest), Fingerprinter(1, 8, "bank")(digest));
   EXPECT_NE(fingerprinter(digest), Fingerprinter(1, 8, "", 1)(digest));

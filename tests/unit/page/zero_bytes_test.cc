@@ -26,6 +26,11 @@ class ZeroBytes : public testing::TestWithParam<Instructions> {
       std::ranges::shuffle(line, random_);
       plain.insert(random_() % 2 == 0 ? plain.begin() : plain.end(), line.begin(), line.end());
     }
+    for (size_t changes = 0; changes <= kLineBytes; ++changes) {
+      Vector line(plain.end() - kLineBytes, plain.end());
+      for (size_t i = 0; i < changes; ++i) line[random_() % kLineBytes] = random_();
+      plain.insert(plain.end(), line.begin(), line.end());
+    }
     return plain;
   }
 
@@ -39,6 +44,15 @@ TEST_P(ZeroBytes, HasTheFormatThatIsOnDisks) {
   std::fill_n(plain.begin() + 2 * kLineBytes, 56, 1);
   Vector expected{0, 10, 2, 0, 0, 0, 0, 0, 0, 0x80, 7, 9, 64};
   expected.insert(expected.end(), plain.end() - kLineBytes, plain.end());
+  EXPECT_EQ(dropped(plain, GetParam()), expected);
+}
+
+TEST_P(ZeroBytes, LeavesOutWhatALineSharesWithThePreviousOne) {
+  Vector plain(3 * kLineBytes, 5);
+  plain.back() = 6;
+  Vector expected(1 + kLineBytes, 5);
+  expected[0] = 64;
+  expected.insert(expected.end(), {128, 128 + 9, 0, 0, 0, 0, 0, 0, 0, 0x80, 6});
   EXPECT_EQ(dropped(plain, GetParam()), expected);
 }
 

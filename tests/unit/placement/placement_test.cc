@@ -92,6 +92,59 @@ class PlacementTest : public testing::Test {
   uint64_t seed_ = 0;
 };
 
+TEST_F(PlacementTest, GuestsStayInTheirRackWhileItHasRoom) {
+  const int home = add_rack(2, 3 * kGuest);
+  add_residents(add_rack(8, 8 * kGuest), 4, kWeb);
+  add_movers(home, 8, kWeb);
+  const Placement placement = solve();
+  EXPECT_EQ(placement.moves.size(), 8);
+  EXPECT_EQ(std::ranges::count(placement.moves, 0, &Placement::Move::core_bytes), 6);
+}
+
+TEST_F(PlacementTest, TheEstimateHasTheRoundsOfAFastWriter) {
+  const int source = add_rack();
+  add_rack(1, kGuest);
+  add_movers(source, 1, kLoner, kGuest, /*dirty=*/1e9);
+  Content content = *problem_.movers[0].content;
+  content.hot_bytes = content.nonzero_bytes;
+  problem_.movers[0].content = std::make_shared<Content>(content);
+  problem_.racks[source].bytes_per_second = 5e6;
+  const double first_pass = content.compressed_bytes() / 5e6;
+  EXPECT_GT(solve().seconds, 3 * first_pass);
+  EXPECT_LT(solve().seconds, 6 * first_pass);
+}
+
+TEST_F(PlacementTest, ASoftGroupJoinsItsMemberThatStaysEvenOnAHostThatOthersWouldFill) {
+  const int source = add_rack();
+  add_rack(2, 2 * kGuest);
+  add_rack(1, 2 * kGuest);
+  add_movers(source, 6, kWeb);
+  problem_.movers[1].soft_group = problem_.movers[4].soft_group = 0;
+  for (int home = 0; home < 3; ++home) {
+    problem_.soft_groups = {{.is_together = true, .members_on = {{home, 1}}}};
+    const Placement placement = solve();
+    EXPECT_EQ(placement.moves.size(), 6);
+    for (const auto& move : placement.moves)
+      EXPECT_EQ(move.host == home, move.mover == 1 || move.mover == 4);
+  }
+}
+
+TEST_F(PlacementTest, ASoftGroupUsesAsFewOrAsManyHostsAsFitAndLosesNoMember) {
+  const int source = add_rack();
+  add_rack(4, 4 * kGuest);
+  add_rack(3, 4 * kGuest);
+  add_movers(source, 8, kWeb);
+  for (Problem::Mover& mover : problem_.movers) mover.soft_group = 0;
+  for (const bool is_together : {true, false}) {
+    problem_.soft_groups = {{is_together}};
+    const Placement placement = solve();
+    std::set<int> hosts;
+    for (const auto& move : placement.moves) hosts.insert(move.host);
+    EXPECT_EQ(placement.moves.size(), 8);
+    EXPECT_EQ(hosts.size(), is_together ? 2 : 7);
+  }
+}
+
 TEST_F(PlacementTest, AHostThatHasFailedIsTheLastResort) {
   const int source = add_rack();
   add_rack(1, 100 * kGuest);
@@ -392,6 +445,24 @@ TEST_F(PlacementTest, AStagedGuestGivesWayToOneThatFitsNowhereElse) {
   problem_.movers[0].staged_rack = staged;
   problem_.movers[0].staged_host = 0;
   EXPECT_TRUE(solve().unplaced.empty());
+}
+
+TEST_F(PlacementTest, LocalFilesCountAndABaseOnlyOnceAndStagedOnesNotAtAll) {
+  const int source = add_rack(), destination = add_rack(2, 2 * kGuest);
+  add_movers(source, 3, kWeb);
+  const double before = solve().bytes_out[source];
+  for (Problem::Mover& mover : problem_.movers) {
+    mover.written_file_bytes = 1e9;
+    mover.read_file_bytes[7] = 10e9;
+  }
+  EXPECT_NEAR(solve().bytes_out[source] - before, 13e9, 0.3e9);
+  EXPECT_GT(solve().seconds, 130);
+  for (Problem::Mover& mover : problem_.movers) mover.staged_rack = destination;
+  EXPECT_LT(solve().bytes_out[source], 1e9);
+  // Its source must still read a staged disk.
+  EXPECT_LT(solve().seconds, 30);
+  problem_.movers[0].disk_bytes = 30e9;
+  EXPECT_NEAR(solve().seconds, 100, 1);
 }
 
 }  // namespace

@@ -209,6 +209,20 @@ TEST(Budgets, MakeUpForWhatCrossedWithoutAGrant) {
   EXPECT_THAT(budget.grant(kStart + 1100ms), testing::SizeIs(1));
 }
 
+TEST(Budgets, CountAGrantFromItsDeliveryAndNotAtAllIfItWasNotUsed) {
+  for (const bool is_used : {true, false}) {
+    Budget budget;
+    budget.set_cap(8 * 12'000);  // one grant a second
+    for (int i = 0; i < 2; ++i) budget.ask(kGiB, AskGrant::BULK, kStart);
+    const uint64_t bytes = budget.grant(kStart).at(0).bytes;
+    ASSERT_THAT(budget.grant(kStart + 900ms), testing::IsEmpty());
+    is_used ? budget.release(bytes, kStart + 100ms) : budget.refund(bytes);
+    EXPECT_EQ(budget.grant(kStart + 1100ms).size(), is_used ? 0 : 1);
+    EXPECT_EQ(budget.grant(kStart + 1102ms).size(), is_used ? 1 : 0);
+    EXPECT_EQ(budget.total(), is_used ? 2 * bytes : bytes);
+  }
+}
+
 TEST(Budgets, GrantAgainWithinTwoSecondsOfAMuchLowerCap) {
   Budget budget;
   budget.set_cap(25e9);

@@ -2,6 +2,7 @@
 
 #include "ledger/rules/reserve.h"
 #include "ledger/server/pieces.h"
+#include "proto/rack.pb.h"
 #include "support/members.h"
 
 namespace gangway::rack {
@@ -65,6 +66,30 @@ TEST_F(LedgerPacerTest, LongReplyComesInPiecesWithinTheShareAndOnlyOnce) {
 
   assignments_.mutable_open_gangs()->DeleteSubrange(1, 13);
   EXPECT_EQ(read(), assignments_.SerializeAsString());
+}
+
+TEST_F(LedgerPacerTest, CallIsInDoubtFromAChangeOfLeaderUntilItEnds) {
+  constexpr uint64_t kCall = 10 * ledger::kHostShare;
+  auto& told = forever<std::optional<uint64_t>>();
+  net::Network& leader = members_.host("a2");
+  leader.router().on<proto::AskCallGrant>(
+      net::Allow::kHosts,
+      [](auto& ask, net::Call&) -> Task<proto::CallBytes> { co_return ask.bytes(); });
+  leader.router().on<proto::Holdings>(net::Allow::kHosts,
+                                      [&told](auto& holdings, net::Call&) -> Task<proto::Done> {
+                                        told = holdings.in_doubt();
+                                        co_return proto::Done();
+                                      });
+  const auto join = [&] {
+    pacer_.use(result_of(members_.host("a3").dial("a2", leader.address())));
+  };
+  join();
+  const LedgerPacer::Grant grant = result_of(acquire(Urgent::kNo, kCall));
+  EXPECT_EQ(pacer_.in_doubt(), 0);
+  join();
+  EXPECT_EQ(pacer_.in_doubt(), kCall);
+  grant.release({});
+  run_until([&] { return told == 0; });
 }
 
 TEST_F(LedgerPacerTest, ReplyWithAnUnknownFieldCanBeReadAgain) {

@@ -12,9 +12,16 @@ constexpr size_t kFrame = kMiB;
 class Grants : public testing::Test {
  protected:
   struct Account {
+    void note(const proto::ReleaseGrant& report) {
+      released += report.delivered() + report.unused();
+      unused += report.unused();
+      extra += report.extra();
+    }
+
     uint32_t idle_percent = 0;
     size_t asks = 0;
-    uint64_t granted = 0, released = 0, extra = 0;
+    std::vector<uint64_t> asked;
+    uint64_t granted = 0, released = 0, unused = 0, extra = 0;
     size_t waiting = 0;
     CondVar round;
   };
@@ -23,25 +30,27 @@ class Grants : public testing::Test {
     net::Router& router = leader_.router();
     router.on<proto::Join>(net::Allow::kOwnRack, [](auto&, net::Call& call) -> Task<proto::Done> {
       proto::RackView view;
-      view.set_cap_bits_per_second(20'000'000'000);
+      view.set_cap_bits_per_second(80'000'000'000);
       call.connection->tell(view);
       co_return proto::Done();
     });
     router.on<proto::AskGrant>(net::Allow::kOwnRack,
                                [&account = account_](auto& ask, net::Call&) -> Task<proto::Grant> {
                                  ++account.asks;
+                                 account.asked.push_back(ask.bytes());
                                  ++account.waiting;
+                                 account.note(ask.release());
                                  co_await account.round.wait();
                                  account.granted += ask.bytes();
                                  proto::Grant grant;
                                  grant.set_bytes(ask.bytes());
+                                 grant.set_waited_us(1'000'000);  // so none of it was travel
                                  grant.set_idle_percent(account.idle_percent);
                                  co_return grant;
                                });
     router.on<proto::ReleaseGrant>(
         net::Allow::kOwnRack, [&account = account_](auto& report, net::Call&) -> Task<proto::Done> {
-          account.released += report.delivered();
-          account.extra += report.extra();
+          account.note(report);
           co_return proto::Done();
         });
     proto::ElectLeader request;
@@ -90,13 +99,49 @@ TEST_F(Grants, AFastSenderAsksAheadUnderAnAmpleCapAndKeepsNothingOnceItStops) {
     end_round();
     return account_.released == account_.granted && account_.extra == 100 * kFrames;
   });
+  EXPECT_EQ(account_.granted - account_.unused, kFrames * kFrame);
 }
 
-TEST_F(Grants, NothingIsAskedAheadUnderAFullCap) {
+TEST_F(Grants, UnderAFullCapASenderAsksForAtMostHalfAMillisecondOfItAndOnlyWhenItWaits) {
   account_.idle_percent = 3;
-  rounds_to_send(50);
-  EXPECT_EQ(account_.asks, 50);
-  EXPECT_EQ(account_.granted, 50 * kFrame);
+  rounds_to_send(kFrames);
+  EXPECT_LE(account_.granted, kFrames * kFrame + 5'000'000 + account_.unused);
+  EXPECT_LE(account_.granted / account_.asks, 5'000'000);
+  EXPECT_EQ(account_.waiting, 0);
+}
+
+TEST_F(Grants, APausedGuestDoesNotWaitForTheAnswerToABulkAsk) {
+  spawn("sending", [pacer = pacer_]() -> Task<> { co_await pacer->acquire(kFrame); });
+  run_until([&] { return account_.asks == 1; });
+  pacer_->set_urgency(proto::AskGrant::PAUSED);
+  run_until([&] { return account_.asks == 2; });
+}
+
+TEST_F(Grants, UnderAFullCapABulkSenderAsksForMoreOnlyAsItsBytesAreDelivered) {
+  rounds_to_send(1);  // which tells it that the uplink is full
+  const size_t asks = account_.asks;
+  for (const size_t bytes : {kFrame, kFrame, 4 * kKiB})
+    spawn("sending", [pacer = pacer_, bytes]() -> Task<> { co_await pacer->acquire(bytes); });
+  run_until([&] { return account_.asks >= asks + 2; });
+  EXPECT_EQ(account_.asked[asks + 1], 4 * kKiB) << "the second frame has waited, and the offer not";
+  run_until([&] { return account_.asks >= asks + 3; });
+}
+
+TEST(GrantsInFlight, ReleasesWhatIsAcknowledgedOfAGrantAndKeepsTheHeadersOfTheRest) {
+  struct Counter : net::Pacer {
+    Task<size_t> acquire(size_t wanted) override { co_return wanted; }
+    void delivered(size_t bytes, size_t, size_t) override { released += bytes; }
+    void close() override {}
+    size_t released = 0;
+  } pacer;
+  net::GrantsInFlight grants;
+  grants.note_granted(1'066'000);
+  grants.note_sent(1'000'000);
+  grants.report({.acknowledged = 600'500, .segment_size = 1000}, pacer);
+  EXPECT_EQ(grants.granted_bytes(), 399'500 + 400 * net::kPacketHeaders);
+  EXPECT_EQ(pacer.released, 1'066'000 - grants.granted_bytes());
+  grants.report({.acknowledged = 1'000'000, .segment_size = 1000}, pacer);
+  EXPECT_EQ(pacer.released, 1'066'000);
 }
 
 TEST(GrantStock, GivesOutTheOldestFirstAndNothingThatHasExpired) {
@@ -117,12 +162,12 @@ TEST(GrantStock, LetsASenderReachItsSpeedAlthoughEachAnswerTakes50Ms) {
   for (Time time; time < Time(3s); time += 1ms) {
     awaited -= coming[time];
     stock.add(coming[time], time);
-    stock.note_answer(50ms);
+    stock.note_answer(50ms, 0ms);
     stock.drop_expired(time);
     const size_t sent = stock.take(kEachMillisecond);
     stock.note_sent(sent, time);
     if (time >= Time(2s)) sent_in_third_second += sent;
-    const size_t target = std::max<size_t>(stock.target(), 4 * kFrame);  // one for each lane
+    const size_t target = std::max<size_t>(stock.target(time), 4 * kFrame);  // one for each lane
     awaited += coming[time + 50ms] = target - std::min(target, stock.bytes() + awaited);
   }
   EXPECT_GT(sent_in_third_second, 900 * kEachMillisecond);

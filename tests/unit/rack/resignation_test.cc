@@ -19,6 +19,10 @@ TEST(Resignation, ASlowLeaderHandsItsRackOverAndLosesNoHost) {
   run_until([&] { return hosts[0]->is_slow("a2"); });
   hosts[1]->set_slowness(proto::NOT_SLOW);
   run_until([&] { return !hosts[0]->is_slow("a2"); });
+  hosts[0]->set_slowness(proto::SLOW_DISK);  // which a leader does not use
+  run_until([&] { return hosts[1]->is_slow("a1"); });
+  hosts[0]->set_slowness(proto::NOT_SLOW);
+  run_until([&] { return !hosts[1]->is_slow("a1"); });
   EXPECT_EQ(leader(), "a1");
 
   hosts[0]->set_slowness(proto::SLOW_CORES);

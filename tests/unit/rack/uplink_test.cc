@@ -15,8 +15,10 @@ class UplinkTest : public testing::Test {
 
   void start(int64_t term = 1) {
     members_.ledger.leaders["a"].set_term(term);
+    if (term == 1) members_.ledger.holds["a"].set_is_complete(true);
     uplink_ = std::make_shared<Uplink>(leader_, members_.client_of(leader_), term,
-                                       term > 1 ? std::optional(now()) : std::nullopt);
+                                       term > 1 ? std::optional(now()) : std::nullopt,
+                                       members_.ledger.holds["a"]);
     spawn("leading", [uplink = uplink_] { return uplink->run(); });
   }
   net::ConnectionPtr connect(const std::string& host) {
@@ -55,13 +57,21 @@ class UplinkTest : public testing::Test {
   static bool renews(Uplink& uplink, const proto::Grant& grant, const net::ConnectionPtr& asker) {
     proto::AskGrant request;
     request.set_bytes(grant.bytes());
-    *request.mutable_renews() = grant.accounts();
+    request.set_renews(true);
     return result_of(uplink.ask(request, asker)).bytes() > 0;
   }
-  // It asks again, as a host does.
-  void renew(const proto::Grant& grant, const net::ConnectionPtr& asker) {
-    for (int tries = 0; !renews(*uplink_, grant, asker); result_of(sleep(100ms)))
-      ASSERT_LT(++tries, 600);
+  static proto::Holdings holdings(uint64_t held, uint64_t in_doubt = 0, int64_t term = 0) {
+    proto::Holdings all;
+    all.add_held()->set_bytes(held);
+    all.set_in_doubt(in_doubt);
+    all.set_term(term);
+    return all;
+  }
+  // The bytes that the leader will leave room for after that time.
+  uint64_t room_after(Duration time, Uplink::Direction direction = Uplink::kOut) const {
+    Holds later = uplink_->holds(direction);
+    later.advance(now() + time);
+    return later.room();
   }
   double rate(Uplink::Direction direction = Uplink::kOut) const {
     return uplink_->budget(direction).bytes_per_second();
@@ -98,28 +108,57 @@ TEST_F(UplinkTest, RoomForASilentSendersBytesOutlastsTheirGrant) {
   hosts[0]->close("it has died");
   hosts[1]->close(std::string(net::kWasSilent) + "2 s");
   run_until([&] { return rate() == full - 2 * kGrant; });
-  const auto room_after = [&](Duration time) {
-    Budget later = uplink_->budget(Uplink::kOut);
-    later.grant(now() + net::grant_lifetime(leader_.failure_timeout()) + 2s + time);
-    return full - later.bytes_per_second();
-  };
-  EXPECT_EQ(room_after(0s), kGrant);
-  EXPECT_EQ(room_after(net::kPatientTimeoutFactor * leader_.failure_timeout()), 0);
+  const Duration expired = net::grant_lifetime(leader_.failure_timeout()) + 2s;
+  EXPECT_EQ(room_after(expired), kGrant);
+  EXPECT_EQ(room_after(expired + net::kPatientTimeoutFactor * leader_.failure_timeout()), 0);
 }
 
 TEST_F(UplinkTest, NewLeaderLeavesRoomUntilAFrozenSendersReceiverHasGivenUp) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  const double full = rate();
+  for (const char* holder : {"a2", "b1"}) granted_to(connect(holder));
   start(2);
   uplink_->set_cap(100'000'000, true);
   const Duration timeout = leader_.failure_timeout();
   for (const Uplink::Direction way : {Uplink::kOut, Uplink::kIn}) {
-    Budget later = uplink_->budget(way);
     const Time closed =
         uplink_->begins() + net::grant_lifetime(timeout) + net::kPatientTimeoutFactor * timeout;
-    later.grant(closed);
-    EXPECT_EQ(later.bytes_per_second(), rate(way));
-    later.grant(closed + 2s);
-    EXPECT_EQ(later.bytes_per_second(), 2 * rate(way));
+    EXPECT_GE(room_after(closed - now(), way), kGrant);
+    EXPECT_EQ(room_after(closed - now(), way), full - rate(way));
+    EXPECT_GT(rate(way), 0.98 * full);
+    EXPECT_EQ(room_after(closed + 2s - now(), way), 0);
   }
+}
+
+TEST_F(UplinkTest, NewLeaderThatCannotReadWhoHoldsGrantsLeavesHalfAndTellsTheNext) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  const double full = rate();
+  uplink_->stop();
+  members_.ledger.holds["a"].Clear();
+  start(2);
+  uplink_->set_cap(100'000'000, true);
+  const net::ConnectionPtr host = connect("a2");
+  uplink_->declare(holdings(0), host);
+  granted_to(host);
+  EXPECT_EQ(rate(), full / 2);
+  EXPECT_FALSE(members_.ledger.holds["a"].is_complete());
+}
+
+TEST_F(UplinkTest, NewLeaderCountsWhatAHostDeclaresInPlaceOfItsLimit) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  granted_to(connect("a2"));
+  start(2);
+  uplink_->set_cap(100'000'000, true);
+  const net::ConnectionPtr host = connect("a2");
+  uplink_->declare(holdings(kGrant), host);
+  EXPECT_GT(room_after(900ms), 0) << "the rest may have crossed just before";
+  EXPECT_EQ(room_after(1200ms), 0);
+  host->close(std::string(net::kWasSilent) + "2 s");
+  run_until([&] { return room_after(10s) > 0; });
+  EXPECT_EQ(room_after(10s), kGrant);
 }
 
 TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
@@ -146,6 +185,54 @@ TEST_F(UplinkTest, CallToTheLedgerWaitsForRoom) {
   sender->close("it has died");
   run_until([&] { return granted.has_value(); });
   EXPECT_EQ(granted->out(), kGrant);
+}
+
+TEST_F(UplinkTest, NewLeaderLeavesRoomForAStuckCallUntilItsHostSaysThatItHasEnded) {
+  constexpr uint64_t kCall = 100 * kGrant;
+  start();
+  uplink_->set_cap(100'000'000, true);
+  ASSERT_EQ(result_of(ask_for_call(connect("a2"), kCall, kCall)).in(), kCall);
+  start(2);
+  uplink_->set_cap(100'000'000, true);
+  const auto least_room = [&] {
+    return std::min(room_after(60s, Uplink::kOut), room_after(60s, Uplink::kIn));
+  };
+  EXPECT_GE(least_room(), kCall);
+  const net::ConnectionPtr host = connect("a2");
+  uplink_->declare(holdings(0, /*in_doubt=*/kCall), host);
+  EXPECT_EQ(least_room(), kCall);
+  uplink_->declare(holdings(0), host);
+  EXPECT_EQ(room_after(2s, Uplink::kOut) + room_after(2s, Uplink::kIn), 0);
+}
+
+TEST_F(UplinkTest, RecordOfAFullRackWithLongNamesIsStored) {
+  start();
+  uplink_->set_cap(25'000'000'000, true);
+  for (int host = 10; host < 50; ++host) {
+    const auto asker = connect(fmt::format("{}{}", std::string(61, 'a'), host));
+    ASSERT_EQ(result_of(ask_for_call(asker, kGrant, kGrant)).in(), kGrant);
+  }
+  EXPECT_TRUE(members_.ledger.holds["a"].is_complete());
+}
+
+TEST_F(UplinkTest, RoomForASilentHostsCallOutlastsItsGrant) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  const net::ConnectionPtr host = connect("a2");
+  result_of(ask_for_call(host, kGrant, 2 * kGrant));
+  host->close(std::string(net::kWasSilent) + "2 s");
+  run_until([&] { return room_after(60s) > 0; });
+  EXPECT_EQ(room_after(60s, Uplink::kOut), kGrant);
+  EXPECT_EQ(room_after(60s, Uplink::kIn), 2 * kGrant);
+}
+
+TEST_F(UplinkTest, CallGetsNothingThatTheLedgerHasNoLimitFor) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  members_.ledger.stores_holds = false;
+  proto::AskCallGrant call;
+  call.mutable_bytes()->set_in(kGrant);
+  EXPECT_EQ(result_of(uplink_->ask(call, connect("a2"))).in(), 0);
 }
 
 TEST_F(UplinkTest, IdleLeaderGrantsCallsAndNoReplyLargerThanASecondHolds) {
@@ -204,46 +291,38 @@ TEST_F(UplinkTest, NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders) 
   EXPECT_LE(8 * bytes, kCap);
 }
 
-TEST_F(UplinkTest, LeaderHoldsLittleUntilTheLedgerHasTheWithdrawalOfThatPromise) {
-  constexpr uint64_t kCap = 100 * kOneGrantASecond;
-  start();
-  uplink_->set_cap(kCap, true);
-  run_until([&] { return members_.ledger.holds["a"].is_little(); });
-  members_.ledger.stores_holds = false;
-  std::vector<std::shared_ptr<std::optional<uint64_t>>> stuck;
-  for (int host = 0; host < 6; ++host) {
-    const net::ConnectionPtr sender = connect(fmt::format("a1{}", host));
-    for (int i = 0; i < 6; ++i) stuck.push_back(ask(sender));
-  }
-  result_of(sleep(500ms));  // twice what the cap needs for them all
-  EXPECT_LE(
-      8 * kGrant * std::ranges::count_if(stuck, [](auto& answer) { return answer->has_value(); }),
-      HoldPromise::kLittle * kCap);
-
-  Uplink successor(leader_, members_.client_of(leader_), 2, now(), members_.ledger.holds["a"]);
-  successor.set_cap(kCap, true);
-  EXPECT_EQ(successor.budget(Uplink::kOut).bytes_per_second(), (1 - HoldPromise::kLittle) * rate());
-
-  members_.ledger.stores_holds = true;
-  for (const auto& answer : stuck) await(answer);
-  EXPECT_FALSE(members_.ledger.holds["a"].is_little());
-}
-
-TEST_F(UplinkTest, RenewalTakesRoomOnlyIfThisLeaderNoLongerCountsTheGrant) {
+TEST_F(UplinkTest, HostHoldsNoMoreThanTheLedgerHasAsItsLimit) {
   start();
   uplink_->set_cap(100 * kOneGrantASecond, true);
-  const double full = rate();
-  const net::ConnectionPtr first = connect("a2");
-  const proto::Grant grant = granted_to(first);
-  renew(grant, first);
-  EXPECT_EQ(rate(), full);
+  const net::ConnectionPtr sender = connect("a2");
+  std::vector stuck{ask(sender)};
+  await(stuck[0]);
+  members_.ledger.stores_holds = false;
+  const auto limit = [&] { return members_.ledger.holds["a"].hosts(0).bytes(); };
+  while (stuck.size() < 10) stuck.push_back(ask(sender));
+  ASSERT_LT(limit(), stuck.size() * kGrant);
+  run_until([&] { return uplink_->budget(Uplink::kOut).total() >= stuck.size() * kGrant; });
+  result_of(sleep(10ms));
+  EXPECT_LE(kGrant * std::ranges::count_if(stuck, [](auto& answer) { return answer->has_value(); }),
+            limit());
 
-  const net::ConnectionPtr second = connect("a2");
-  first->close("it was cut off");
-  run_until([&] { return rate() < full; });
-  EXPECT_EQ(rate(), full - kGrant) << "the bytes may still be in its socket";
-  renew(grant, second);
-  EXPECT_LT(rate(), full - kGrant);
+  members_.ledger.stores_holds = true;
+  for (const auto& answer : stuck) EXPECT_EQ(await(answer), kGrant);
+  EXPECT_GE(limit(), stuck.size() * kGrant);
+}
+
+TEST_F(UplinkTest, HostThatJoinsAgainTakesItsGrantsAlong) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  const net::ConnectionPtr first = connect("a2"), second = connect("a2");
+  granted_to(first);
+  uplink_->declare(holdings(kGiB), second);
+  first->close(std::string(net::kWasSilent) + "2 s");
+  result_of(sleep(10ms));
+  EXPECT_EQ(room_after(0s), 0);
+  second->close("it was cut off");
+  run_until([&] { return room_after(0s) > 0; });
+  EXPECT_EQ(room_after(0s), kGrant) << "no more than it was granted is believed";
 }
 
 TEST_F(UplinkTest, LeaderThatHasResignedOrIsReplacedRenewsNothing) {
@@ -259,17 +338,25 @@ TEST_F(UplinkTest, LeaderThatHasResignedOrIsReplacedRenewsNothing) {
   }
 }
 
-TEST_F(UplinkTest, ReceivingLeaderLeavesRoomForAnUnknownGrantOnlyOfARackThatIsDrained) {
+TEST_F(UplinkTest, RackCannotTakeRoomByDeclaringGrantsThatItNeverGot) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  const net::ConnectionPtr liar = connect("c1");
+  uplink_->declare(holdings(kGiB, kGiB), liar);
+  EXPECT_EQ(room_after(0s, Uplink::kIn), 0);
+  EXPECT_EQ(await(ask(connect("b1"))), kGrant);
+}
+
+TEST_F(UplinkTest, ReceivingLeaderKeepsRoomForTheMissingHostsOfARackThatHasANewLeader) {
   start();
   uplink_->set_cap(100 * kOneGrantASecond, true);
   uplink_->set_senders({"b"});
-  const double full = rate(Uplink::kIn);
-  proto::Grant unknown;
-  unknown.set_bytes(kGiB);
-  EXPECT_FALSE(renews(*uplink_, unknown, connect("c1")));
-  EXPECT_EQ(rate(Uplink::kIn), full);
-  renew(unknown, connect("b1"));
-  EXPECT_EQ(rate(Uplink::kIn), full / 2);
+  const net::ConnectionPtr old = connect("b1");
+  for (int i = 0; i < 3; ++i) granted_to(old);
+  uplink_->declare(holdings(kGrant, /*in_doubt=*/kGrant, /*term=*/2), connect("b2"));
+  EXPECT_EQ(room_after(60s, Uplink::kIn), kGrant);
+  uplink_->declare(holdings(0, /*in_doubt=*/0, /*term=*/1), old);
+  EXPECT_EQ(room_after(60s, Uplink::kIn), kGrant) << "a replaced leader is not believed";
 }
 
 TEST_F(UplinkTest, CallGetsNoGrantForMoreThanASecondHolds) {

@@ -61,7 +61,7 @@ class HostileHolder : public VaultRack {
   }
   bool is_right(size_t host, size_t image) {
     const Image opened = result_of(Image::open(images_[image], Image::frames_of(log_on(host))));
-    return as_text(result_of(opened.root()).bytes) == images_[image].root();
+    return result_of(opened.has_root(images_[image].root()));
   }
 
   Extent shared_;

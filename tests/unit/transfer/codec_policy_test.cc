@@ -17,6 +17,7 @@ class Codec : public testing::Test {
     double all_cores = 8;  // of the host, whose guests take the rest
     double link = 100;
     bool has_idle_cores = false;
+    bool is_congested = false;
   };
 
   // Sends two thousand pulls, and counts the last thousand by their codec.
@@ -39,7 +40,8 @@ class Codec : public testing::Test {
                         .took = rate == by_cores || limits.link < limits.cap ? 6ms : 2ms,
                         .queue_delay = rate == limits.link / bytes_ ? 40ms : 0ms,
                         .lacks_cores = !limits.has_idle_cores,
-                        .now = now_});
+                        .now = now_,
+                        .is_congested = limits.is_congested});
       if (pull >= 1000) ++counts[codec];
     }
     return counts;
@@ -65,6 +67,28 @@ TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
 
 TEST_F(Codec, AnIdleCapAloneCostsNoBytes) {
   EXPECT_EQ(send({.cores = 8, .cap = 5, .other = 0.5})[kCore], 1000);
+}
+
+TEST_F(Codec, AFastHostSavesItsIdleCoresUntilTheCapIsFull) {
+  EXPECT_EQ(send({.cores = 16, .cap = 5, .other = 2, .has_idle_cores = true})[kLeast], 1000);
+  EXPECT_EQ(send({.cores = 16, .cap = 0.5, .other = 2, .has_idle_cores = true})[kCore], 1000);
+}
+
+TEST_F(Codec, AFastHostSpendsItsIdleCoresOnADestinationThatCannotKeepUp) {
+  const Limits limits{
+      .cores = 16, .cap = 5, .other = 2, .has_idle_cores = true, .is_congested = true};
+  EXPECT_EQ(send(limits)[kCore], 1000);
+}
+
+TEST_F(Codec, ALargeGuestUnderAHighCapBeginsCheaplyAndGoesBackIfItIsSlow) {
+  now_ += 1min;
+  policy_.expect_bulk(0.25e9, now_);
+  EXPECT_EQ(policy_.choose(), kCore);
+  policy_.expect_bulk(5e9, now_);
+  EXPECT_EQ(policy_.choose(), kLeast);
+  EXPECT_EQ(send({.cores = 8, .cap = 5, .other = 0.2})[kCore], 1000);
+  policy_.expect_bulk(5e9, now_);
+  EXPECT_EQ(policy_.choose(), kCore) << "a busy host knows better";
 }
 
 TEST_F(Codec, AThinLinkKeepsToZstdEvenIfJobsWakeLate) {

@@ -54,7 +54,7 @@ TEST(SendWindow, NarrowsWhilePagesQueueBeyondTheSource) {
   SendWindow window;
   window.set_cap(80'000'000'000);
   settled_width(window, 1000);
-  for (int i = 0; i < 100; ++i) {
+  for (int i = 0; i < 200; ++i) {
     const int open = width_of(window);
     window.on_accepted({.pages = 1024, .open_offers = size_t(open), .pull_time = open * 12ms});
   }
@@ -68,6 +68,19 @@ TEST(SendWindow, StaysWithinItsMemory) {
     window.set_memory(memory);
     EXPECT_EQ(settled_width(window, 1000) * window.pages_in_offer() * kPageSize, memory);
   }
+}
+
+TEST(SendWindow, JoinsOffersOnlyWhileItIsWideAndTheCapIsHigh) {
+  SendWindow window;
+  window.set_cap(20'000'000'000);
+  EXPECT_EQ(window.joined(), 1);
+  settled_width(window, 1000);
+  EXPECT_EQ(window.joined(), 4);
+  window.set_cap(2'000'000'000);
+  EXPECT_EQ(window.joined(), 1);
+  window.set_cap(20'000'000'000);
+  window.set_memory(8 * kMiB);
+  EXPECT_EQ(window.joined(), 1);
 }
 
 TEST(SendWindow, DoesNotGrowWhileItIsNotFull) {

@@ -6,10 +6,10 @@ was undone.
 """
 
 from . import answers, counts, definitions, domains, drains, guests, lives, operators, places
-from . import rolls, sights, stagings
+from . import local_disks, rolls, sights, stagings
 
 MODULES = answers, guests, places, drains, domains, lives, sights, operators, counts
-MODULES += rolls, stagings, definitions
+MODULES += rolls, stagings, definitions, local_disks
 RULES = [rule for module in MODULES for rule in module.RULES]
 
 

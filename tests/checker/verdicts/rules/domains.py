@@ -3,7 +3,7 @@
 import itertools
 from types import SimpleNamespace as Bag
 
-from ..story import POWER
+from ..story import POWER, awaits_its_owner
 
 
 def is_left_by_virsh(s, name, host, at):
@@ -39,13 +39,13 @@ def is_left_by_virsh(s, name, host, at):
 
 
 def awaits_a_lost_virsh(s, name, host, copy, at):
-    """Whether that is the QEMU which waits for a `virsh migrate` whose source has lost power. It is
-    libvirt's own, so Gangway must leave it alone."""
+    """Whether that is the QEMU which waits for a `virsh migrate` whose source has lost power or its
+    libvirtd. It is libvirt's own, so Gangway must leave it alone."""
     moves = [m for m in s.moves.values() if (m.guest, m.destination) == (name, host) and m.opened]
     return (copy["state"], copy["persistent"]) == ("paused", False) and any(
         (act["domain"], act["verb"], act["value"], act["ok"]) == (name, "migrate", host, False)
         and act["end"] < at
-        and s.struck(act["begin"], act["end"], [act["host"]], POWER)
+        and s.struck(act["begin"], act["end"], [act["host"]], [*POWER, "kill-libvirtd"])
         and not any(act["begin"] < move.decided and move.opened < at for move in moves)
         for act in s.r["acts"]
     )
@@ -109,7 +109,11 @@ def domains_do_as_their_owners_say(s):
             if not is_single or not all(copy["persistent"] for copy in found["copies"].values()):
                 yield "B4 H3 K1", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"
             active = [host for host, copy in found["copies"].items() if copy["state"] != "shut off"]
-            listed = [vm["host"] for vm in rest["vms"] if vm["name"] == name]
+            listed = [
+                vm["host"]
+                for vm in rest["vms"]
+                if vm["name"] == name and not (awaits_its_owner(vm) and vm["host"] in idle)
+            ]
             if rest["settled"] and not active == listed == found["qemus"]:
                 yield "H1 K5", at, f"{name} is active on {active}, listed on {listed}, and has QEMUs on {found['qemus']}"
             copy = (

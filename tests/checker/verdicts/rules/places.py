@@ -142,6 +142,10 @@ def safe_is_safe(s):
                         for n, vm in vms.items()
                         if hosts & {vm["host"], vm["uncommitted_source"], *vm["image_hosts"]}
                         and vm["state"] != "deleting"
+                        and not (
+                            vm["state"] == "stopped"
+                            and f"{n} on {vm['host']}" in said.get("inactive_domains", ())
+                        )
                     ]:
                         yield "E1 D6", later.end, f"{places} was called safe, and vm list has {there[:3]} there"
                         break

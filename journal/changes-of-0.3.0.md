@@ -1,0 +1,61 @@
+# The changes of 0.3.0, one by one
+
+[The changelog](../CHANGELOG.md) has the steps of the upgrade and the main gains. This is the longer list from which it was cut.
+
+- [`--max-slowdown`](../docs/tenant-complaint.md) limits throttling, for a drain, a roll or a group.
+- `drains watch`, the API and the web page show each open move's progress, write rate and throttle. So do the metrics `gangway_move_*`, with the alert `GangwayGuestThrottled`. A report says who was slowed, when and for how long.
+- `group set --priority` and `drains move-first` set the order in which guests leave. `--to` takes hosts too.
+- `cordon` takes a `--reason`. The lists of racks and hosts show each cordon's holder and reason, and `gangway_host_cordoned` is a new metric.
+- A drain ends with a few lines, and its table of savings is in `drains report`. The help, `status` and the web page no longer speak of emulated guests that you do not have.
+- While a host's record is unreadable, `vm list` calls it silent and lists its domains as `unknown`. It used to omit them.
+- One package installs on Debian 12 and 13, and `make package` also makes an RPM. [versions.md](../docs/versions.md) says what was tried.
+- The package has an [Ansible role](../docs/setup.md#with-ansible) that sets up a fleet, and a Grafana dashboard. `certs issue --request` certifies a key that stays on its host.
+- Python 3.13 and other strict TLS clients accept the certificates of a new authority. For an older one, [replace it](../docs/certificates.md#replacing-the-authority), or clear Python's `ssl.VERIFY_X509_STRICT`.
+- If a rack's hosts spell its name in several ways, their leaders divide its cap. Each used to have all of it.
+- [Local files](../docs/local-disks.md) in `/var/lib/libvirt/images` move with their domain: ISOs and base images that the destination lacks, the disks of a running domain, and with `--move-definitions` those of one that is shut off.
+  They are deduplicated in the rack, and `gangway stage` sends them ahead. A source keeps a hidden copy of such a disk for 24 hours. `guests.disk_directories = []` turns all this off.
+- A change of a rack's leader costs a drain only its few seconds. It used to withhold up to half of the cap for 65 s. A leader whose disk is slow stays in office.
+- A call to the store that a frozen host had begun can no longer take a rack over its cap. Nor can grants from before a restore of the store.
+- A host sends and receives on more threads, so a drain is faster on a fast link. While the cap is not full, a fast host compresses less, and so sends more bytes. So does a move inside a rack.
+- QEMU no longer streams a guest's memory in a move, so a move uses less CPU, and a guest that writes fast has shorter pauses.
+  `virsh domjobinfo` shows no progress, and `virsh domjobabort` does not end a move: use `gangway drains cancel`. A SPICE client must connect again after a move.
+- A domain that you suspend in a move stays suspended whatever fails, and can be moved again. Under KVM a second move no longer sets its clock back. A guest that goes to sleep sleeps on.
+- The hosts of a drained rack empty together, so a slow or full one is no longer left for last. A guest may go to another host of its planned rack, if the planned one is behind. A retry returns to its host.
+- A move [waits out 30 s of silence](../docs/recovery.md#silence) and then goes on. It used to be aborted after 2 s. Use `gangway host confirm-off` to end the wait for a host that has lost power.
+- The pages that a destination has pulled [outlast a restart of its daemon](../docs/vault.md#the-page-cache). During a drain, a process called `gangway-cache` holds them, as shared memory.
+- If a destination fails before the guest has run there, the guest runs on at its source in more cases. During a move, a process called `gangway-recorder` keeps the proof for that.
+- A large guest moves with less CPU and a shorter pause. While libvirt starts its QEMU, its first pages may take up to 4 GiB of the page cache's memory.
+- A guest's memory arrives on the NUMA nodes of its pins and its `<numatune>`. A host on which `gangwayd` may not use those nodes refuses it.
+- Memory that a guest has never touched no longer lengthens its move or its pause, or takes the daemons' memory. Unplugged virtio-mem does not count in a domain's size, in lists or in plans.
+- A domain moves however large its QEMU's heap is, as with many disks or an IOMMU on QEMU 10.
+- A restart of virtnetworkd or another modular daemon no longer keeps domains from that host. A host says so if libvirt cannot look up a network, secret, filter or volume.
+- Plans and the dry run avoid a host that lacks a domain's pinned cores or NUMA nodes, or whose QEMU lacks one of its devices.
+- A guest whose writes or direct reads made its pause late is [throttled for its next pause](../docs/drains.md#late-pauses), and is no longer refused without being slowed.
+- Other hosts of a rack can no longer test guesses at an arriving isolated guest's pages. A domain that `virsh metadata` isolates after its move stops sharing its pages.
+- A drain's totals include the pages of a source whose daemon has died. Fewer resends go uncounted if a page's source and receiver both fail.
+- Nova's driver works on each release from Zed to 2026.2. From 2023.2 on it could not record a move whose source had failed, and on 2026.2 it did not start.
+- A dry run asks Nova's scheduler about each destination, and `unasked_instances` counts those that it has not judged. Plans follow soft affinity and soft anti-affinity.
+- A port that is deleted during a move no longer leaves its instance in `ERROR`.
+- Addresses may be IPv6, as in `[fd00::1]:7420`.
+- `gangway doctor` sends packets as large as the hosts' MTU, and names a path that drops them.
+- A domain that goes down with its host, or that a move leaves shut off, stays in `vm list`, `status` and `GangwayGuestsDown` until it runs again, or until `gangway vm forget`. The event `down` names a host's domains.
+- A drain exits with 3, and names the domain as `UNKNOWN`, if a host that has taken it stays silent for a minute.
+- A running drain's bytes and slowdown include its open moves. Plans, and the cap that they name for a deadline, include the pages that guests write again.
+- When you drain a host, its guests stay in their rack if they fit. A drain whose destinations hang gives up after 2 minutes without work.
+- `gangwayd --check` finds a wrong `libvirt_uri`, a misspelt `allow` entry and a missing hook. Rates may be written `25G` or `25Gbit/s`, and names `r01,r02`.
+- A guest's history in `vm show` outlasts other guests' moves. A guest that finds no host is told what holds up each one.
+- After all members of the store have restarted, a rack is safe only once each host has answered, or has been confirmed off again with `--stays-off`. A store whose disks were put back could call a rack safe that ran guests.
+- If a control host stands in a rack, the store's members always keep within that rack's reserve, also after a short absence. Otherwise they catch up at full speed.
+- Records that protocol 5 or `etcdctl` wrote get checksums, so two members with the same corruption no longer outvote the third.
+- `vm settle` returns once the other end, if it answers, has undefined its copy. A repeated one exits with 1 while a move file keeps the domain from starting.
+- A cordon and a rack's own cap hold for every spelling of the rack's name. A roll stops at a rack that has been respelt, and no longer skips it.
+- An unreadable record of a roll, a drain or a cordon no longer frees a rack, makes it safe, or shortens a return.
+- A colleague who takes over the second try of your roll leaves your cordon. A reboot before a roll's command no longer counts as that command's, and neither does an unreadable record of a host.
+- A roll can be repeated after `drains set-cap`, `set-cpu` or `set-max-pause`.
+- A repeated request starts no second drain while a record is unreadable. A resent `vm forget` leaves a domain that has gone down since in the list.
+- A group's rule is checked again at the handover, and holds for moves that were open when it was set.
+- A refusal that a forgotten host's cordon causes names that host.
+- A domain's third and last pause waits up to a minute for quick rounds, so a source with a slow link no longer has its domains refused within half a minute.
+- `certs issue --request` refuses a revoked name without `--readmit`. The Ansible role renews the administrator's certificate too.
+- A refusal of `--to` names the cordon that causes it. `vm label` no longer takes a second for each domain.
+- A staging whose racks were cut off no longer passes its cap when they come back.

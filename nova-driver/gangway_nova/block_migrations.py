@@ -1,0 +1,221 @@
+"""Changes what Nova does with files in Gangway's migrations between hosts that share no folder.
+
+gangwayd copies the disks, their bases and the config drive, under the cap. So Nova makes none of
+them at the destination, and deletes none at either end: see folders.py.
+"""
+
+import contextlib
+import functools
+import logging
+import os
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+from nova import context as contexts
+from nova import exception, objects
+from nova.compute.manager import ComputeManager
+from nova.conf import CONF
+from nova.virt.libvirt.utils import fetch_raw_image, get_instance_path
+
+from . import history
+from .agent import REQUEST_ID_PREFIX, Agent, AgentError, persist
+from .blanks import merge_blank_bases
+from .departure import Departure
+from .folders import (
+    OWN_PREFIX,
+    FolderInUse,
+    FoldersInMoves,
+    names_in,
+    remove_folder,
+    rescue_spare_copies,
+)
+from .notes import Notes
+
+_OF_FILES = ("default", "qcow2", "flat", "raw")  # Nova's images_type
+_SETTLING_SECONDS = 20  # for the last attempt to leave its folder
+
+_log = logging.getLogger(__name__)
+
+
+def _is_gangways(context: contexts.RequestContext) -> bool:
+    return bool(context.global_id.startswith(REQUEST_ID_PREFIX))
+
+
+def _shares_folder(data: Any) -> bool:
+    return not data or "is_shared_instance_path" not in data or data.is_shared_instance_path
+
+
+class BlockMigrations:
+    def __init__(
+        self,
+        manager: ComputeManager,
+        agent: Agent,
+        notes: Path,
+        departures_of: Callable[[str], list[Departure]],
+    ) -> None:
+        self._manager = manager
+        self._driver = manager.driver
+        self._agent = agent
+        self._departures_of = departures_of
+        self.folders = FoldersInMoves(manager, agent, Notes(notes / "folders"))
+
+    def install(self) -> None:
+        def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+            setattr(owner, name, functools.partial(wrapper, getattr(owner, name)))
+
+        wrap(self._manager, "_do_pre_live_migration_from_source", self._ask_to_prepare)
+        wrap(self._manager, "_rollback_live_migration", self._roll_back)
+        wrap(self._driver, "delete_instance_files", self._delete_files)
+        wrap(self._driver, "manage_image_cache", self._clean_image_cache)
+        wrap(self._driver, "rollback_live_migration_at_destination", self._roll_back_here)
+
+    def _clean_image_cache(
+        self,
+        novas_own: Callable[..., None],
+        context: contexts.RequestContext,
+        instances: Iterable[objects.Instance],
+    ) -> None:
+        """Nova would delete an arriving instance's base, and touch the others, which aborts moves."""
+        with self.folders.without_new_moves():
+            if moving := self.folders.instances():
+                _log.warning(
+                    "The image cache is left alone until the moves of %s have ended", moving
+                )
+                return
+            # One may have arrived since Nova has listed them.
+            here = objects.InstanceList.get_by_host(context, self._manager.host)
+            novas_own(context, list({each.uuid: each for each in (*here, *instances)}.values()))
+
+    # ---- At the source
+
+    def _ask_to_prepare(
+        self,
+        novas_own: Callable[..., Any],
+        context: contexts.RequestContext,
+        dest: str,
+        instance: objects.Instance,
+        block_migration: bool,
+        migration: objects.Migration,
+        data: Any,
+        mappings: "objects.BlockDeviceMappingList",
+    ) -> Any:
+        if _is_gangways(context) and not _shares_folder(data):
+            try:
+                with self.folders.locked(instance.uuid):
+                    self.folders.add(instance, migration.uuid)
+                guest = self._driver._host.get_guest(instance)
+                merge_blank_bases(guest, functools.partial(self._go_on_merging, instance.uuid))
+            except Exception:
+                undo = self._manager._cleanup_pre_live_migration
+                undo(context, dest, instance, migration, data, mappings)
+                raise
+        return novas_own(context, dest, instance, block_migration, migration, data, mappings)
+
+    def _go_on_merging(self, uuid: str, has_advanced: bool) -> bool:
+        """A large disk takes minutes. No order waits for that, and no drain gives up."""
+        if has_advanced:
+            with contextlib.suppress(AgentError):
+                self._agent.call("working", instance=uuid)
+        return uuid not in self._driver._busy
+
+    def _roll_back(
+        self,
+        novas_own: Callable[..., None],
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        dest: str,
+        migrate_data: Any = None,
+        *rest: Any,
+        **named: Any,
+    ) -> None:
+        """As on shared storage. The destination removes its folder itself, once that is safe."""
+        if _is_gangways(context) or self._departures_of(instance.uuid):
+            if not _shares_folder(migrate_data):
+                migrate_data.is_shared_instance_path = migrate_data.is_shared_block_storage = True
+        novas_own(context, instance, dest, migrate_data, *rest, **named)
+
+    def _delete_files(self, novas_own: Callable[..., bool], instance: objects.Instance) -> bool:
+        """A deletion or an evacuation that has waited for a move's outcome may take the disks."""
+        if all(each.may_move for each in self._departures_of(instance.uuid)):
+            rescue_spare_copies(Path(get_instance_path(instance)))
+            return novas_own(instance)
+        try:
+            remove_folder(Path(get_instance_path(instance)))
+        except (FolderInUse, OSError) as error:
+            _log.error("The files of %s are not removed: %s", instance.uuid, error)
+            return False
+        return True
+
+    # ---- At the destination
+
+    def _roll_back_here(
+        self,
+        novas_own: Callable[..., None],
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        *rest: Any,
+        **named: Any,
+    ) -> None:
+        """After Nova's own migration. It deletes even the folder that has made it fail."""
+        with self.folders.locked(instance.uuid):
+            if not _shares_folder(named.get("migrate_data")) and self._is_in_use(instance):
+                _log.warning("The rollback leaves the files of %s alone", instance.uuid)
+            else:
+                novas_own(context, instance, *rest, **named)
+
+    def _is_in_use(self, instance: objects.Instance) -> bool:
+        names = names_in(Path(get_instance_path(instance)))
+        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
+        return (
+            instance.uuid in self.folders.instances()
+            or any(name.startswith(OWN_PREFIX) for name in names)
+            or bool(now and now.host == self._manager.host)
+        )
+
+    @contextlib.contextmanager
+    def preparing(
+        self,
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        migration: str,
+        data: Any,
+    ) -> Iterator[None]:
+        """Surrounds Nova's preparation, which refuses a folder that exists."""
+        if _shares_folder(data):
+            yield
+            return
+        remove = functools.partial(self.folders.remove_if_unused, instance.uuid, migration)
+        persist(f"remove an earlier folder of {instance.uuid}", remove, _SETTLING_SECONDS)
+        if not _is_gangways(context):
+            yield
+            return
+        with self.folders.locked(instance.uuid):
+            if not os.path.lexists(get_instance_path(instance)):  # or it is somebody else's
+                self.folders.add(instance, migration)
+            if data.block_migration:
+                yield from self._prepare_without_disks(context, instance, data)
+            else:
+                yield
+
+    def _prepare_without_disks(
+        self,
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        data: Any,
+    ) -> Iterator[None]:
+        if CONF.libvirt.images_type not in _OF_FILES:
+            raise exception.MigrationError(
+                reason=f"Gangway moves no local disks of the images_type {CONF.libvirt.images_type}"
+            )
+        data.is_shared_block_storage = True  # so Nova makes only the folder and its disk.info
+        try:
+            yield
+        finally:
+            data.is_shared_block_storage = False
+        self._driver._ensure_console_log_for_instance(instance)
+        # As when Nova starts it. Nova's way for a migration takes these for disks, and may refuse.
+        for name, image in (("kernel", instance.kernel_id), ("ramdisk", instance.ramdisk_id)):
+            if image and instance.kernel_id:
+                path = Path(get_instance_path(instance), name)
+                fetch_raw_image(context, str(path), image, instance.trusted_certs)

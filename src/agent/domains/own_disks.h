@@ -1,0 +1,23 @@
+// What the Settler does about a domain's local disks: see disks/custody.h. Without any, these do
+// nothing. Loop only.
+#pragma once
+
+#include "agent/domains/settler.h"
+
+namespace gangway::agent {
+
+// Empty if this host has its copy of each.
+Task<std::string> why_disks_are_missing(DomainParts& parts, MoveId move,
+                                        proto::LibvirtDomain domain);
+
+// For a destination. A torn copy is of no use to anybody.
+Task<bool> are_disks_torn(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
+// Before it reports that the guest never ran, after which the source's disks change again.
+Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
+
+// For the move's winner. If it throws, `gangway vm list` shows why.
+Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain, bool must_be_here);
+// For a loser, with the verdict as the ledger has shown it.
+Task<> give_up_disks(DomainParts& parts, proto::MoveFile file, proto::GuestRecord record);
+
+}  // namespace gangway::agent

@@ -1,0 +1,31 @@
+// What differs in a drain that moves chosen guests to chosen places, and empties nothing.
+#pragma once
+
+#include "control/state/records.h"
+#include "ledger/rules/routes.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+inline bool is_routed(const proto::DrainRecord& drain) {
+  return drain.kind() != proto::DrainRecord::EMPTY_PLACES;
+}
+
+// Whether the host is cordoned once this drain has started. A dry run has changed no cordon yet.
+bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
+                      const std::string& host);
+
+// What the drain is about, as in api::Drain::places: the places that it empties, the first few
+// guests that it moves, or the places to which it returns them.
+std::vector<std::string> subjects_of(const proto::DrainRecord& drain);
+
+// The guests that it has not moved, and that are at neither end of their routes, as in
+// api::Drain::gone.
+google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
+                                                               const proto::DrainRecord& drain);
+
+// The racks and hosts that its request named as destinations; none if any will do.
+const google::protobuf::RepeatedPtrField<std::string>& destinations_of(
+    const proto::DrainRecord& drain);
+
+}  // namespace gangway::control

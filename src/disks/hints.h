@@ -1,0 +1,37 @@
+// A copy that is not whole, or no longer current, is a hint: .gangway-GANG-KEY-NAME.hint, which
+// only root can open. A later attempt of that gang hashes it, so that only differing blocks cross.
+// Nothing else ever opens or renames it, and it goes when its gang ends. The calls block, and throw
+// Error.
+#pragma once
+
+#include "disks/image.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::disks {
+
+constexpr std::string_view kHint = ".hint";
+
+// Only that domain finds the hint of a written disk, and no other tenant that of an isolated one.
+std::string hint_name(std::string_view gang, const proto::GuestDefinition& guest, int file);
+bool is_hint_of(const Path& hint, std::string_view gang);
+
+struct Hint {
+  Place place;
+  File file;  // not for reading or writing
+};
+// Returns the hint of that name for the file at `path`, or makes an empty one. It makes no
+// directory, so a hint lies in the nearest one that there is. One that has another name too, or
+// that anybody writes, is replaced.
+Hint open_hint(const Directories& directories, const Path& path, const std::string& name);
+
+// Hints give way to a move. The first says how much room they take on the file system of `file`.
+// The second removes others that nobody writes, until there is room for those bytes.
+uint64_t bytes_in_hints(const Directories& directories, const File& file);
+void free_room(const Directories& directories, const Image& own_hint, uint64_t bytes);
+
+// As Custody::give_up() for the destination of a move that was aborted, but its copies stay as
+// hints.
+void give_up_as_hints(const Directories& directories, std::string_view gang, uint64_t move,
+                      const proto::GuestDefinition& guest);
+
+}  // namespace gangway::disks

@@ -1,4 +1,5 @@
 import contextlib
+import os
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,8 @@ def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         with contextlib.suppress(PermissionError):
             process_ids.enter_own()
+    else:
+        os.setsid()  # Linux shares the cores out by sessions, and each lab has one of its own
 
 
 def cores_for(item):

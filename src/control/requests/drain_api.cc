@@ -147,19 +147,14 @@ Task<SafetyEvidence> DrainApi::ask_about(std::string drain) {
     }
     return found;
   };
-  // A drain that ends meanwhile would be left without evidence. One that opens meanwhile may need
-  // hosts, which are asked about their logs only while another drain is open.
-  for (bool is_first = true;; is_first = false) {
+  // A drain that ends meanwhile would be left without evidence.
+  for (;;) {
     const auto asked = emptied();
-    const Names open = records_.open_drains();
     const auto places = std::views::values(asked);
     const SafetyEvidence evidence =
         co_await gather_evidence(reconciler->cluster, {places.begin(), places.end()});
     co_await coordinator_.catch_up();
     if (reconciler != coordinator_.reconciler()) throw not_leader();
-    const bool lacks_logs = !asked.empty() && evidence.logs.answered.empty() &&
-                            !std::ranges::includes(open, records_.open_drains());
-    if (is_first && lacks_logs) continue;
     const auto judged = emptied();
     if (std::ranges::includes(std::views::keys(asked), std::views::keys(judged)))
       co_return evidence;

@@ -37,14 +37,15 @@ bool is_whole_elsewhere(const ClusterView& cluster, const proto::LastWork::Log& 
 }  // namespace
 
 Task<OpenLogs> list_open_logs(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
+  OpenLogs open;
   Names racks;  // any of their hosts may be the writer of a log
   for (const proto::DrainRecord& drain : drains) {
     for (const std::string& host : cluster.records.hosts_in(drain)) {
-      if (!drains_into_rack_of(cluster, drain, host).empty())
-        racks.insert(cluster.records.rack_of(host));
+      Names& others = open.asked_about[host];
+      others.merge(drains_into_rack_of(cluster, drain, host));
+      if (!others.empty()) racks.insert(cluster.records.rack_of(host));
     }
   }
-  OpenLogs open;
   if (racks.empty()) co_return open;
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   for (int tries = 0; tries < kMaxTries; ++tries) {
@@ -74,7 +75,9 @@ Task<OpenLogs> list_open_logs(ClusterView& cluster, std::vector<proto::DrainReco
 std::string why_logs_are_needed(const ClusterView& cluster, const proto::DrainRecord& drain,
                                 const OpenLogs& open) {
   for (const std::string& host : cluster.records.hosts_in(drain)) {
-    const Names others = drains_into_rack_of(cluster, drain, host);
+    Names others = drains_into_rack_of(cluster, drain, host);
+    if (const auto asked = open.asked_about.find(host); asked != open.asked_about.end())
+      std::erase_if(others, [&](const std::string& id) { return !asked->second.contains(id); });
     const bool is_lost =
         cluster.racks.unreachable(host) && now() >= cluster.racks.health(host).since + kLostAfter;
     if (others.empty() || is_lost) continue;

@@ -8,6 +8,9 @@ namespace gangway::control {
 // rack, which would have to cross the core again if their last holder were switched off.
 struct OpenLogs {
   Names answered;
+  // By host, the drains that might have needed it when the question was put. One that has opened
+  // since does not count, because the answer was true before that.
+  std::map<std::string, Names> asked_about;
   std::vector<proto::LastWork::Log> logs;
 };
 

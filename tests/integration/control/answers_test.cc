@@ -46,6 +46,23 @@ TEST_F(AnswersTest, ADrainThatJoinsAnotherHasItsOwnCordon) {
   });
 }
 
+TEST_F(AnswersTest, AHostStaysSafeIfADrainIntoItsRackOpensAfterTheHostsWereAsked) {
+  test([&]() -> Task<> {
+    const api::Drain emptied = co_await drain("r3-h01");
+    const proto::DrainRecord record = *control_->ledger.drains.find(emptied.id());
+    ClusterView& cluster = coordinator().reconciler()->cluster;
+    const SafetyEvidence before = co_await gather_evidence(cluster, {record});
+    co_await start_held(request("r1", "r3"));
+    EXPECT_EQ(why_not_safe(cluster, record, before), "");
+
+    SafetyEvidence after = co_await gather_evidence(cluster, {record});
+    EXPECT_EQ(why_not_safe(cluster, record, after), "");
+    after.logs.answered.erase("r3-h01");
+    EXPECT_THAT(why_not_safe(cluster, record, after), HasSubstr("has not said whether drain"));
+    EXPECT_THAT(why_logs_are_needed(cluster, record, {}), HasSubstr("has not said whether drain"));
+  });
+}
+
 TEST_F(AnswersTest, ADrainThatWasSlowToStartDoesNotUndoACancellation) {
   test([&]() -> Task<> {
     api::UpdateDrain cancellation;

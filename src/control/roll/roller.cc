@@ -415,7 +415,13 @@ Task<> Roller::save_with(std::string subject, std::string text, StageMore stage_
   std::optional permit = co_await reconciler_->await_turn();
   const Records& records = cluster_.records;
   const Names banned = banned_hosts(records, roll_.id());
+  bool has_tried = false;
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    // A write without an event may have been beaten by its own twin (etcd/client.h).
+    if (std::exchange(has_tried, true) &&
+        stored_roll(records, roll_.id()).SerializeAsString() == record.SerializeAsString()) {
+      return {};
+    }
     check_unchanged();
     records.rolls.put(transaction, roll_.id(), records.rolls.revision(roll_.id()), record);
     if (stage_more) stage_more(transaction);

@@ -37,6 +37,7 @@ Task<bool> LeaderTerm::write_with_events(etcd::Transaction transaction, std::vec
   if (over()) throw not_leader();  // a store from a backup may still hold this term
   const auto fence = *raising_of_fence().expect.begin();
   const uint64_t first = events.empty() ? 0 : last_event_ + 1;
+  std::string first_record;
   for (const Event& event : events) {
     transaction.expect.insert(fence);
     proto::EventRecord record;
@@ -49,6 +50,7 @@ Task<bool> LeaderTerm::write_with_events(etcd::Transaction transaction, std::vec
     record.set_text(event.text);
     record.set_by_host(event.by_host);
     records_.events.put(transaction, event_name(last_event_), 0, record);
+    if (last_event_ == first) first_record = record.SerializeAsString();
   }
   // The store may commit events in another order than that of their numbers.
   const auto close = [this, first](void*) {
@@ -69,7 +71,11 @@ Task<bool> LeaderTerm::write_with_events(etcd::Transaction transaction, std::vec
     }
     throw;
   }
-  if (!written) co_return false;
+  // A slow store gets a write twice, and the copy that fails may be answered first. No other write
+  // has this one's events.
+  const proto::EventRecord* logged = first == 0 ? nullptr : records_.events.find(event_name(first));
+  if (!written && (logged == nullptr || logged->SerializeAsString() != first_record))
+    co_return false;
   for (const Event& event : events) {
     spdlog::info("{} {}: {} (actor={}{}{})", event.kind, event.subject, event.text, event.actor,
                  event.drain.empty() ? "" : " drain=", event.drain);

@@ -1,5 +1,6 @@
 #include "control/roll/roll_api.h"
 #include "domains_fixture.h"
+#include "support/twin_writes.h"
 
 namespace gangway::control {
 namespace {
@@ -52,6 +53,26 @@ class RollTest : public CoordinatorTest {
   Roll roll_;
   std::vector<std::string> commands_;
 };
+
+TEST_F(RollTest, EndsAndLogsEachStepOnceIfTheStoreGetsWritesTwice) {
+  test([&]() -> Task<> {
+    const TwinWrites twins;
+    co_await start_client(all_);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+    EXPECT_EQ(commands_, all_);
+    co_await cordon("r1-h01");
+    co_await cordon("r1-h01", false);
+    std::multiset<std::string> events;
+    for (const auto& [name, event] : coordinator().records().events.readable())
+      events.insert(event.record.kind() + " " + event.record.subject() + " " + event.record.text());
+    for (const std::string& event : events) {
+      if (event.starts_with("roll") || event.starts_with("uncordon"))
+        EXPECT_EQ(events.count(event), 1) << event;
+    }
+    EXPECT_GT(twins.count(), 0);
+  });
+}
 
 TEST_F(RollTest, TheNextRackIsStagedIntoThoseThatAreDoneWhileTheCommandRuns) {
   test([&]() -> Task<> {

@@ -102,7 +102,7 @@ class Fleet(Hosts):
         domain = libvirt.open(self.uris[host]).lookupByName(name)
         folder = self.lab.layout.host(host).libvirt_run / "libvirt/gangway"
         with open(folder / f"{domain.UUIDString()}.anchor", "r+b", buffering=0) as fifo:
-            fifo.write(b"\n")
+            fifo.write(b"\n" * 64)  # bash drops a line that it has read after its time was up
         wait_for(lambda: has_no_job(domain))
 
     def cut_power(self, host, fault="power-loss", confirm=True):

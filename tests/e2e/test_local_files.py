@@ -90,12 +90,14 @@ def test_a_running_guest_takes_its_iso_and_its_missing_base_along(lab):
 
 @pytest.mark.long
 def test_a_base_crosses_into_a_rack_once(lab):
-    fleet = LocalFleet(lab, hosts=(1, 2))
+    """A file in the way leaves each domain only one of the two hosts."""
+    fleet, hosts = LocalFleet(lab, hosts=(1, 2)), {"a": DESTINATION, "b": THIRD}
     fleet.raw("base.raw", 64 * MIB, [(0, 16 * MIB)])
-    for name in "ab":
+    for name, host in hosts.items():
         fleet.overlay(name, IMAGES / "base.raw", "raw")
         fleet.define(name, drive(name, form="qcow2"))
-    assert {each["destination"] for each in fleet.move().values()} == {DESTINATION, THIRD}
+        fleet.raw(name, host=THIRD if host == DESTINATION else DESTINATION)
+    assert {name: each["destination"] for name, each in fleet.move().items()} == hosts
     assert fleet.digest(DESTINATION, "base.raw") == fleet.digest(THIRD, "base.raw")
     assert 16 * MIB < lab.audit()["core_bytes"] < 20 * MIB
 

@@ -140,8 +140,12 @@ def test_no_revision_of_an_accepted_store_hides_an_unmanaged_guest(lab):
     def is_named(revision=0):
         return message_types()["HostRecord"].FromString(read("hosts", revision)[0]).unmanaged_guests
 
-    # A member with an old disk is a learner at first, which answers no reads.
-    wait_for(lambda: etcd.send("POST /v3/kv/range", {"key": "AA=="}).status == 200)
+    def answers():
+        """A member with an old disk does not run at first, and is then a learner."""
+        with contextlib.suppress(OSError), contextlib.closing(etcd.connection):
+            return etcd.send("POST /v3/kv/range", {"key": "AA=="}).status == 200
+
+    wait_for(answers)
     _, first = read("disputes")
     lab.gangway("store", "accept", status(lab)["store_id"])
     wait_for(lambda: is_named() and not read("disputes")[0])

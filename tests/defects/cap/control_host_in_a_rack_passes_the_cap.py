@@ -5,6 +5,7 @@ drain, between two other racks, come on top, and so do clients' requests. And ex
 c1 at the holder's cap.
 """
 
+import json
 import subprocess
 import time
 import tomllib
@@ -80,12 +81,14 @@ def case():
 
             drain("r01-h03", "r02")
             time.sleep(2)
-            drain("r01-h01", "c1", "--detach"), drain("r01-h02", "c1", "--detach")
+            begun = [drain(host, "c1", "--detach", "--json") for host in ("r01-h01", "r01-h02")]
             alone = measure(lambda: time.sleep(5))
             number = int(control["name"].removeprefix("control-")) - 1
             asked = measure(lambda: send_requests(Api(lab, address=api_addresses(lab)[number])))
             beside = measure(lambda: drain("r03", "r02"))
-            drain("r01-h01", "c1"), drain("r01-h02", "c1")
+            # The store may have grown so much by now that c1's cap is refused for a new command.
+            for each in begun:
+                lab.gangway("drains", "watch", json.loads(each.stdout)["id"])
             time.sleep(2)
             # An image passes through the control host that is asked for it.
             words = [*lab.without_relays(number), "vm", "export-image", "large-0003"]

@@ -257,7 +257,10 @@ TEST_F(DomainsTest, ARequestWhoseSurveyIsOvertakenDoesNotSettleTheDomainAgain) {
     };
     co_await for_each_index(2, 2, [&](size_t i) -> Task<> {
       if (i == 0) {
-        EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);
+        const auto failure = co_await failure_of(settle_on(kDestination));
+        // The record of the settled move goes with the next collection.
+        const bool is_kept = cluster().ledger.last_move_of(SimulatedRacks::uuid(1)) != nullptr;
+        EXPECT_EQ(failure, is_kept ? Error::kConflict : Error::kNotFound);
         co_return;
       }
       co_await eventually([&] { return delayed.size() == 3; });

@@ -224,8 +224,10 @@ TEST_F(NovaTest, IsNotSafeWhileNovaMayStartAnInstanceThere) {
 TEST_F(NovaTest, AsksOnceForEachAttemptEvenIfNovasAnswerIsLost) {
   test(1, [&]() -> Task<> {
     mock_.migrate_status = 504;
+    // A real source refuses a second move for one migration. The simulated one does not ask.
     racks_->objection = [&](auto&) {
-      return verdicts().empty() ? std::optional(proto::MoveRecord::FAULT) : std::nullopt;
+      const bool is_first = instance().migrations.size() == 1;
+      return is_first ? std::optional(proto::MoveRecord::FAULT) : std::nullopt;
     };
     EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
     EXPECT_EQ(instance().migrations.size(), 2);

@@ -72,10 +72,18 @@ TEST(Etcd, AnEmptyTransactionGoesThroughTheLogButMakesNoRevision) {
     const Revision revision = (co_await cluster.etcd().transact({})).revision;
     const LogEnd before = read_log_end(data);
     EXPECT_EQ((co_await cluster.etcd().transact({})).revision, revision);
-    const Json status = co_await cluster.etcd().call("/v3/maintenance/status", "{}");
-    const LogEnd after = read_log_end(data);
-    EXPECT_GT(after, before);
-    EXPECT_EQ(after, (LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")}));
+    EXPECT_GT(read_log_end(data), before);
+    const auto ask_etcd = [&]() -> Task<LogEnd> {
+      const Json status = co_await cluster.etcd().call("/v3/maintenance/status", "{}");
+      co_return LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")};
+    };
+    // The supervisor's own transactions go through the log too, every 2 s.
+    for (bool was_still = false; !was_still;) {
+      const LogEnd told = co_await ask_etcd();
+      const LogEnd read = read_log_end(data);
+      was_still = co_await ask_etcd() == told;
+      EXPECT_TRUE(!was_still || read == told);
+    }
   });
 }
 

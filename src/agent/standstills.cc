@@ -1,6 +1,7 @@
 #include "agent/standstills.h"
 
 #include "base/names.h"
+#include "ledger/rules/domains.h"
 #include "ledger/rules/guests.h"
 
 namespace gangway::agent {
@@ -8,7 +9,7 @@ namespace {
 
 using proto::Standstill;
 using Pause = guest::LocalGuest::Pause;
-using Reasons = std::map<std::string, Standstill::Why>;  // by guest
+using Reasons = std::map<std::string, Standstill::Why>;  // by a guest's name, or a domain's UUID
 
 constexpr Duration kLookEvery = 250ms;
 constexpr Duration kLookWhileAllRun = 1s;
@@ -37,6 +38,12 @@ Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconcile
                      const Domains* domains) {
   Reasons reasons;
   for (const std::string& guest : reconciler.unsettled()) reasons[guest] = Standstill::UNCONFIRMED;
+  // A domain that is here speaks for itself, under its UUID: a neighbour can take any name.
+  for (const auto& instance : guests.all()) {
+    const proto::GuestDefinition& guest = instance->definition();
+    if (guest.has_libvirt())
+      std::erase_if(reasons, [&](auto& each) { return ledger::answers_to(guest, each.first); });
+  }
   for (const std::string& guest : guests.unadopted()) reasons[guest] = Standstill::UNCONFIRMED;
   if (domains != nullptr) {
     for (const std::string& guest : domains->moves().stopped_guests())
@@ -45,8 +52,10 @@ Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconcile
   std::set<std::string> running;  // beside a copy that is yet to be ended, perhaps
   for (const auto& instance : guests.all()) {
     const auto why = why_still(*instance, domains);
-    if (why) reasons[instance->name()] = *why;
-    if (!why) running.insert(instance->name());
+    const proto::GuestDefinition& guest = instance->definition();
+    const std::string& key = guest.has_libvirt() ? guest.libvirt().uuid() : guest.name();
+    if (why) reasons[key] = *why;
+    if (!why) running.insert(key);
   }
   for (const std::string& guest : running) reasons.erase(guest);
   return reasons;

@@ -144,6 +144,13 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, const proto::Survey& reque
   found.set_reads_all_because(verifier.doubt().value_or(""));
 }
 
+// A domain can be given the name that Gangway has made for its neighbour, which then keeps it.
+bool has_better_claim(const proto::GuestDefinition& other, const proto::GuestDefinition& guest,
+                      const std::string& name) {
+  return other.has_libvirt() && other.libvirt().uuid() != guest.libvirt().uuid() &&
+         guest.libvirt().name() == name && ledger::unique_name(other.libvirt()) == name;
+}
+
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
@@ -169,7 +176,10 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   TaskGroup guests, measurements;
   for (const auto& local_guest : local_guests) {
     const auto asked = std::ranges::find_if(request.guests(), [&](const std::string& name) {
-      return ledger::answers_to(local_guest->definition(), name);
+      return ledger::answers_to(local_guest->definition(), name) &&
+             std::ranges::none_of(local_guests, [&](const auto& other) {
+               return has_better_claim(other->definition(), local_guest->definition(), name);
+             });
     });
     const std::string name = asked == request.guests().end() ? "" : *asked;
     if (local_guest->is_leaving() || (name.empty() && wanted.empty())) continue;

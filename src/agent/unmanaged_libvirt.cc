@@ -1,6 +1,7 @@
 #include "agent/unmanaged_libvirt.h"
 
 #include "base/error.h"
+#include "base/utf8.h"
 
 namespace gangway::agent {
 
@@ -21,8 +22,7 @@ proto::LibvirtAnswer list_unmanaged_domains(const Path& folder) {
     if (file->path().extension() != ".xml") continue;
     proto::Inventory::Domain& domain = *inventory.add_domains();
     domain.set_state(proto::Inventory::Domain::ACTIVE);
-    // An Error's text is valid UTF-8, as the answer must be.
-    const std::string name = Error(Error::kFailed, "{}", file->path().stem().string()).what();
+    const std::string name = as_utf8(file->path().stem().native());
     domain.mutable_definition()->set_name(name);
     domain.mutable_definition()->mutable_libvirt()->set_name(name);
   }

@@ -289,7 +289,7 @@ std::set<std::string> DomainMoves::stopped_guests() const {
   std::set<std::string> guests;
   for (const auto& [uuid, file] : parts_.files.all()) {
     if (!parts_.guests.domain(uuid) && parts_.inventory.motion_of(uuid) != kRuns)
-      guests.insert(file.guest().name());
+      guests.insert(uuid);
   }
   return guests;
 }

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/utf8.h"
 #include "disks/custody.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
@@ -24,6 +25,13 @@ constexpr Duration kDepartureMemory = 30s;  // longer than any question takes to
 constexpr Duration kSilence = 1s;
 constexpr Duration kBetweenLooks = 20ms;  // events come in bursts
 
+constexpr char kNameIsNotUtf8[] = "its name is not UTF-8; shut it off, and `virsh domrename` it";
+
+// Such a domain gets no instance. That would look for its files by a name that is not its own.
+bool has_repaired_name(const proto::GuestDefinition& definition) {
+  return definition.libvirt().obstacle() == kNameIsNotUtf8;
+}
+
 proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
   proto::LibvirtDomain domain;
   domain.set_uuid(listed.uuid);
@@ -34,17 +42,15 @@ proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
 void set_digest(DomainHost::Description& found) {
   constexpr size_t kRoomForDigestAndName = 96;
   proto::LibvirtDomain& domain = *found.definition.mutable_libvirt();
-  // Any text that is not UTF-8 would spoil the whole inventory. An Error's text is valid.
-  const auto as_utf8 = [](const std::string& text) {
-    return std::string(Error(Error::kFailed, "{}", text).what());
-  };
-  domain.set_obstacle(as_utf8(domain.obstacle()));
-  for (std::string& need : *domain.mutable_needs()) {
+  // Any text that is not UTF-8 would spoil the whole inventory.
+  for (const std::string& need : domain.needs()) {
     if (as_utf8(need) == need) continue;
-    need = as_utf8(need);
     domain.set_obstacle(fmt::format("a file's name is not UTF-8, near `{:.200}`; rename that file",
-                                    need.substr(need.rfind('/') + 1)));
+                                    as_utf8(need.substr(need.rfind('/') + 1))));
   }
+  const bool has_valid_name = as_utf8(domain.name()) == domain.name();
+  if (repair_utf8(found.definition) && domain.obstacle().empty())
+    domain.set_obstacle("a file's name is not UTF-8; rename that file");
   if (found.definition.ByteSizeLong() + kRoomForDigestAndName > ledger::kMaxDefinitionBytes) {
     domain.clear_needs();
     domain.clear_seen();
@@ -52,6 +58,8 @@ void set_digest(DomainHost::Description& found) {
   }
   if (found.saved.ByteSizeLong() > ledger::kMaxSavedBytes)
     domain.set_obstacle("its definition is too long for the store; shorten its metadata");
+  if (!has_valid_name) domain.set_obstacle(kNameIsNotUtf8);
+  found.definition.set_name(ledger::guest_name(domain));
   // A running guest's disks grow.
   proto::GuestDefinition lasting = found.definition;
   for (auto& file : *lasting.mutable_libvirt()->mutable_local_files()) file.clear_allocated_bytes();
@@ -172,7 +180,8 @@ Task<> Inventory::read(std::string uuid) {
     const bool is_fenced = files_.find(uuid) != nullptr;
     if (!is_fenced) co_await forget_if_ended(uuid);
     const auto found = co_await describe(uuid);
-    if (found && !is_fenced) co_await track(found->definition);
+    if (found && !is_fenced && !has_repaired_name(found->definition))
+      co_await track(found->definition);
   };
   const auto error = co_await try_await(steps());
   if (const auto found = entries_.find(uuid); found != entries_.end()) {
@@ -263,6 +272,7 @@ proto::Inventory Inventory::current() const {
       if (const auto instance = guests_.domain(uuid)) definition = instance->definition();
     }
     *definition.mutable_libvirt() = names_of(entry.listed);
+    repair_utf8(definition);
     definition.set_name(ledger::guest_name(definition.libvirt()));
   }
   for (const auto& [uuid, file] : files_.all()) {
@@ -334,6 +344,7 @@ Task<Inventory::Description> Inventory::describe_to_leave(std::string uuid) {
   }
   auto found = co_await describe(uuid);
   if (!found) throw Error(Error::kNotFound, "the guest is not running on this host");
+  if (has_repaired_name(found->definition)) throw Error(Error::kConflict, "{}", kNameIsNotUtf8);
   co_await track(found->definition);
   co_return std::move(*found);
 }

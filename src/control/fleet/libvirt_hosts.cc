@@ -67,11 +67,9 @@ Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::Dra
       reasons[name] = kUnanswered;
       continue;
     }
-    const proto::LibvirtDomain& domain = guest.definition().libvirt();
-    for (const std::string& own : {domain.name(), ledger::unique_name(domain)}) {
-      if (answer->second.unmovable().contains(own))
-        reasons[name] = excerpt(answer->second.unmovable().at(own));
-    }
+    const auto& unmovable = answer->second.unmovable();
+    const auto found = unmovable.find(guest.definition().libvirt().uuid());
+    if (found != unmovable.end()) reasons[name] = excerpt(found->second);
   }
   co_return reasons;
 }

@@ -68,10 +68,11 @@ std::optional<Standstill::Why> standstill_of(const RackLinks& racks,
                                              const std::string& host) {
   const auto& standstills = racks.health(host).standstills;
   if (standstills.empty()) return std::nullopt;
-  std::vector<std::string> names{guest.name()};
-  if (guest.has_libvirt()) names = {guest.libvirt().name(), ledger::unique_name(guest.libvirt())};
-  for (const std::string& name : names) {
-    const auto found = standstills.find(checksum_of_name(name));
+  std::vector<std::string> keys{guest.name()};
+  // A host names a domain by its UUID, unless it has only heard of it from the ledger.
+  if (guest.has_libvirt()) keys = {guest.libvirt().uuid(), guest.name()};
+  for (const std::string& key : keys) {
+    const auto found = standstills.find(checksum_of_name(key));
     if (found != standstills.end()) return found->second;
   }
   return std::nullopt;

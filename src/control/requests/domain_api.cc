@@ -36,7 +36,7 @@ proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::Labe
     throw Error(Error::kInvalid, "{} would be isolated, so it must name its tenant", old.name());
   }
   proto::LabelDomain labels;
-  labels.set_guest(old.name());
+  labels.set_guest(old.libvirt().uuid());
   if (request.has_tenant()) labels.set_tenant(request.tenant());
   if (request.has_isolated()) labels.set_isolated(request.isolated());
   if (request.has_group()) labels.set_group(request.group());

@@ -204,7 +204,7 @@ std::string Neighbours::why_name_is_taken(const std::string& use, const std::str
 std::string why_not_apart(virConnectPtr connection, const std::string& group) {
   for (const DomainHandle& domain : list_domains(connection, 0)) {
     const pugi::xml_document versions = versions_of(domain);
-    if (own_metadata(versions.last_child()).attribute("group").value() == group)
+    if (Metadata(versions.last_child()).element().attribute("group").value() == group)
       return fmt::format("has {}, which is of its group too", virDomainGetName(domain.get()));
   }
   return "";

@@ -202,8 +202,9 @@ std::string xml_of(const DomainHandle& domain, unsigned flags) {
 pugi::xml_document xml_without_waiting(const DomainHandle& domain) {
   const std::string name = virDomainGetName(domain.get());
   pugi::xml_document xml;
-  if (xml.append_copy(read_status(name).first_child().child("domain"))) return xml;
-  if (xml.load_file((Path(kDefinitions) / (name + ".xml")).c_str())) return xml;
+  if (xml.append_copy(read_status(name).first_child().child("domain")) ||
+      xml.load_file((Path(kDefinitions) / (name + ".xml")).c_str()))
+    return sealed(std::move(xml));
   // Either its file has another name, or it is transient and has no QEMU yet.
   try {
     const auto [state, reason] = state_of(domain.get());

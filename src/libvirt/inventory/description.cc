@@ -10,25 +10,29 @@
 namespace gangway::libvirt {
 namespace {
 
-// The first column of each table is an XPath from <domain>.
+// The first column of each table is an XPath, from <domain> unless it says otherwise.
 struct Sign {
   const char* path;
   const char* meaning;
 };
 
+// From <metadata>.
+constexpr Sign kManagersInMetadata[] = {
+    {"*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]", "OpenStack Nova"},
+    {"*[contains(namespace-uri(), 'kubevirt.io')]", "KubeVirt"},
+    {"*[contains(namespace-uri(), 'ovirt.org/vm')]", "oVirt"},
+    {"*[contains(namespace-uri(), 'opennebula.org')]", "OpenNebula"},
+    {"*[contains(namespace-uri(), 'cloudstack.apache.org')]", "CloudStack"},
+};
+
 constexpr Sign kManagers[] = {
-    {"metadata/*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]", "OpenStack Nova"},
     {"sysinfo/system/entry[@name='product'][.='OpenStack Nova']", "OpenStack Nova"},
-    {"metadata/*[contains(namespace-uri(), 'kubevirt.io')]", "KubeVirt"},
-    {"metadata/*[contains(namespace-uri(), 'ovirt.org/vm')]", "oVirt"},
-    {"metadata/*[contains(namespace-uri(), 'opennebula.org')]", "OpenNebula"},
-    {"metadata/*[contains(namespace-uri(), 'cloudstack.apache.org')]", "CloudStack"},
     {"sysinfo/system/entry[@name='manufacturer'][.='Apache Software Foundation']", "CloudStack"},
     {"sysinfo/system/entry[@name='product'][starts-with(., 'CloudStack')]", "CloudStack"},
 };
 
 constexpr char kNovaProject[] =
-    "metadata/*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]/"
+    "*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]/"
     "*[local-name()='owner']/*[local-name()='project']/@uuid";
 
 // These have the guest's data, so they bind its next boot to its host too.
@@ -70,8 +74,8 @@ std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
   return "";
 }
 
-std::string tenant_of(pugi::xml_node domain, pugi::xml_node labels) {
-  const std::string project = domain.select_node(kNovaProject).attribute().value();
+std::string tenant_of(const Metadata& metadata, pugi::xml_node labels) {
+  const std::string project = metadata.root().select_node(kNovaProject).attribute().value();
   return project.empty() ? labels.attribute("tenant").value() : project;
 }
 
@@ -85,8 +89,8 @@ std::string why_unknown(pugi::xml_node labels) {
                      found.node() ? found.node().name() : found.attribute().name());
 }
 
-bool are_valid(pugi::xml_node domain, pugi::xml_node labels) {
-  const std::string tenant = tenant_of(domain, labels);
+bool are_valid(const Metadata& metadata, pugi::xml_node labels) {
+  const std::string tenant = tenant_of(metadata, labels);
   const std::string group = labels.attribute("group").value();
   const std::string isolated = labels.attribute("isolated").as_string("false");
   return (tenant.empty() || is_name(tenant)) && (group.empty() || is_name(group)) &&
@@ -95,13 +99,13 @@ bool are_valid(pugi::xml_node domain, pugi::xml_node labels) {
 
 // A domain whose labels make no sense shares pages with nobody, and is not moved. Its UUID is
 // its tenant, by which the coordinator knows not to shut it down.
-void read_labels(pugi::xml_node domain, proto::GuestDefinition& definition) {
-  const pugi::xml_node labels = own_metadata(domain);
+void read_labels(const Metadata& metadata, proto::GuestDefinition& definition) {
+  const pugi::xml_node labels = metadata.element();
   std::string flaw = why_unknown(labels);
-  if (flaw.empty() && !are_valid(domain, labels))
+  if (flaw.empty() && !are_valid(metadata, labels))
     flaw = "its metadata has no valid tenant, isolation or group; `gangway vm label` sets them";
   const bool valid = flaw.empty();
-  definition.set_tenant(valid ? tenant_of(domain, labels) : definition.libvirt().uuid());
+  definition.set_tenant(valid ? tenant_of(metadata, labels) : definition.libvirt().uuid());
   definition.set_isolated(!valid || labels.attribute("isolated").as_bool());
   if (const std::string group = labels.attribute("group").value(); is_name(group))
     definition.set_group(group);
@@ -128,15 +132,18 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   for (const auto& disk : domain.select_nodes(kWrittenDisks))
     libvirt.add_written_disks(disk.node().child("target").attribute("dev").value());
   libvirt.set_has_own_state(!state_files_of(domain).empty());
-  const pugi::xml_node labels = own_metadata(domain);
-  libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
+  const Metadata metadata(domain);
+  libvirt.set_manager(fmt::format("{:.60}", metadata.element().attribute("manager").value()));
+  if (libvirt.manager().empty())
+    libvirt.set_manager(first_sign(metadata.root(), kManagersInMetadata));
   if (libvirt.manager().empty()) libvirt.set_manager(first_sign(domain, kManagers));
-  read_labels(domain, definition);
+  read_labels(metadata, definition);
   return definition;
 }
 
 std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) {
-  const pugi::xml_node old = own_metadata(domain);
+  const Metadata metadata(domain);
+  const pugi::xml_node old = metadata.element();
   if (const std::string why = why_unknown(old); !why.empty())
     throw Error(Error::kInvalid, "{}: {}", domain.child_value("name"), why);
   pugi::xml_document document;
@@ -149,7 +156,7 @@ std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) 
   set("isolated", labels.has_isolated(), labels.isolated() ? "true" : "");
   set("group", labels.has_group(), labels.group());
   set("manager", false, "");
-  if (!are_valid(domain, element)) {
+  if (!are_valid(metadata, element)) {
     throw Error(Error::kInvalid,
                 "the labels of {} would still be invalid; give its tenant, isolation and group",
                 domain.child_value("name"));

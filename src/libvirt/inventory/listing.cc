@@ -95,6 +95,16 @@ Motion motion_in(DomainState known, virDomainPtr domain) {
   return check(virDomainIsActive(domain)) != 0 ? Motion::kPausedOtherwise : Motion::kShutOff;
 }
 
+// libvirt's own files tell, since libvirt cannot even send an XML of over 4 MiB.
+bool has_too_long_xml(const std::string& name) {
+  constexpr size_t kRoomForAdditions = 64 * kKiB;  // of libvirt's and of a move
+  return std::ranges::any_of(std::array{kStateDirectory, kDefinitions}, [&](const Path& directory) {
+    std::error_code absent;
+    const uintmax_t bytes = std::filesystem::file_size(directory / (name + ".xml"), absent);
+    return !absent && bytes + kRoomForAdditions > kMaxXmlBytes;
+  });
+}
+
 }  // namespace
 
 Motion motion_of(const DomainHandle& domain) {
@@ -133,12 +143,20 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     return std::nullopt;
   const std::string name = virDomainGetName(domain.get());
   DomainHost::Description found{.stamp = stamp_of(name)};
-  const std::string live_text = xml_of(domain);
-  const pugi::xml_document live = parse_xml(live_text);
+  const bool is_too_long = has_too_long_xml(name);
+  const std::string live_text = is_too_long ? "" : xml_of(domain);
+  const pugi::xml_document live = is_too_long ? xml_without_waiting(domain) : parse_xml(live_text);
   // It may have just stopped or started.
   if (!live.first_child().attribute("id") != is_shut_off) return std::nullopt;
   found.definition = read_definition(live.first_child());
   found.saved.set_persistent(is_defined(domain));
+  proto::LibvirtDomain& described = *found.definition.mutable_libvirt();
+  described.set_is_shut_off(is_shut_off);
+  described.set_is_transient(!found.saved.persistent());
+  if (is_too_long) {
+    described.set_obstacle("its definition is too long for the store; shorten its metadata");
+    return found;
+  }
   found.saved.set_autostart(found.stamp.autostart && has_autostart(domain));
   found.saved.set_autostart_once(found.saved.persistent() && has_autostart_once(domain));
   // A domain that was undefined as it ran keeps its old definition as its inactive XML.
@@ -150,9 +168,6 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const pugi::xml_document offered =
       parse_xml(with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), live_text));
 
-  proto::LibvirtDomain& described = *found.definition.mutable_libvirt();
-  described.set_is_shut_off(is_shut_off);
-  described.set_is_transient(!found.saved.persistent());
   const auto add_obstacle = [&](const std::string& reason) {
     if (described.obstacle().empty()) described.set_obstacle(reason);
   };

@@ -1,10 +1,10 @@
-// Reads the XML that libvirt's Begin gives. libvirt writes each element on a line of its own.
+// Reads the XML that libvirt's Begin gives.
 #pragma once
 
 #include <string>
 
 namespace gangway::libvirt {
 
-std::string hardware_of(std::string xml);  // all that must not change during a move
+std::string hardware_of(const std::string& xml);  // all that must not change during a move
 
 }  // namespace gangway::libvirt

@@ -12,7 +12,7 @@ constexpr char kOwners[] = "domain/devices/disk|domain/os";  // the second has t
 constexpr char kLabelled[] =
     "(domain/devices/disk[not(readonly or shareable)]|domain/os/nvram)"
     "[source[@file or @volume]/seclabel[@model='dac'][@relabel='no']]";
-constexpr char kRequest[] = "domain/metadata/*[namespace-uri()='urn:gangway:old-labels']";
+constexpr char kRequest[] = "urn:gangway:old-labels";
 constexpr char kLabels[] = ".//source/seclabel[@model='dac']";
 
 // A definition need not name the file of its <nvram>.
@@ -37,7 +37,7 @@ void remove_labels(pugi::xml_node within) {
 
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml) {
-  if (!parse_xml(xml).select_node(kRequest)) return xml;
+  if (!Metadata(parse_xml(xml).child("domain")).element(kRequest)) return xml;
   const auto work = [uuid, xml](virConnectPtr to) {
     const DomainHandle domain = get_domain(to, uuid);
     const pugi::xml_document definition = check(virDomainIsPersistent(domain.get())) != 0
@@ -50,8 +50,7 @@ std::string without_old_labels(const std::string& uri, const std::string& uuid,
           !belongs_to_another_user(to, live.child("domain"), owner.node().child("source")))
         remove_labels(owner.node());
     }
-    const pugi::xpath_node request = document.select_node(kRequest);
-    request.parent().remove_child(request.node());
+    remove_from_metadata(document.child("domain"), kRequest);
     return print_xml(document.child("domain"));
   };
   return Connection::shared(uri).call("reading its definition", uuid, work);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "libvirt/connection/status.h"
+#include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/qcow2.h"
@@ -98,7 +99,7 @@ pugi::xml_document versions_of(const DomainHandle& domain) {
   const Path file = Path(kDefinitions) / fmt::format("{}.xml", virDomainGetName(domain.get()));
   if (versions.child("domain").attribute("id") && next.load_file(file.c_str()))
     versions.append_copy(next.child("domain"));
-  return versions;
+  return sealed(std::move(versions));
 }
 
 }  // namespace gangway::libvirt

@@ -40,16 +40,17 @@ TEST(Prepared, AnArrivalMayUseOnlyWhatWasPreparedForIt) {
 }
 
 TEST(Prepared, NovasProjectIsTheTenantAndALabelKeepsGangwayAway) {
-  const pugi::xml_document xml = parse_xml(
-      "<domain><metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'>"
-      "<n:owner><n:user uuid='1'/><n:project uuid='43fb'>admin</n:project></n:owner>"
-      "</n:instance></metadata></domain>");
-  EXPECT_EQ(read_definition(xml.first_child()).tenant(), "43fb");
-
-  pugi::xml_node label = xml.first_child().child("metadata").append_child("guest");
-  label.append_attribute("xmlns") = kMetadataUri;
-  label.append_attribute("manager") = "nobody";
-  EXPECT_EQ(read_definition(xml.first_child()).libvirt().manager(), "nobody");
+  const auto read = [](const std::string& label) {
+    const pugi::xml_document xml = parse_xml(
+        "<domain><metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'>"
+        "<n:owner><n:user uuid='1'/><n:project uuid='43fb'>admin</n:project></n:owner>"
+        "</n:instance>" +
+        label + "</metadata></domain>");
+    return read_definition(xml.first_child());
+  };
+  EXPECT_EQ(read("").tenant(), "43fb");
+  EXPECT_EQ(read("<guest xmlns='urn:gangway:guest' manager='nobody'/>").libvirt().manager(),
+            "nobody");
 }
 
 }  // namespace

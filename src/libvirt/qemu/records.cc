@@ -1,5 +1,6 @@
 #include "libvirt/qemu/records.h"
 
+#include "base/lists.h"
 #include "base/names.h"
 #include "libvirt/qemu/ram_block_record.h"
 #include "libvirt/qemu/ram_blocks.h"
@@ -50,24 +51,36 @@ std::vector<Record> QemuRecords::list_from(uint64_t address) const {
 }
 
 QemuRecords::QemuRecords(const guest::ProcessMemory& large_blocks) : heap_(large_blocks.process()) {
-  const guest::Block largest = large_blocks.blocks().front();
+  // Several blocks may be the largest, and QEMU lists those in an order of its own.
+  const uint64_t most_bytes = large_blocks.blocks().front().bytes;
+  std::vector<uint64_t> largest;
+  for (const guest::Block& block : large_blocks.blocks()) {
+    if (block.bytes == most_bytes) largest.push_back(block.address);
+  }
+  std::set<uint64_t> records;  // the addresses of theirs
   const auto search = [&](uint64_t address, Bytes heap) {
     for (size_t at = 0; at + sizeof(QemuRamBlock) <= heap.size(); at += alignof(QemuRamBlock)) {
       const uint8_t* here = &heap[at];
-      if (load<uint64_t>(here) == largest.address) {
+      if (has(largest, load<uint64_t>(here))) {
         const auto record = load<QemuRamBlock>(here);
         const uint64_t start = address + at - QemuRamBlock::kBytesBefore;
-        if (record.max_bytes == largest.bytes && is_listed(start, record)) largest_block_ = start;
+        if (record.max_bytes == most_bytes && is_listed(start, record)) records.insert(start);
       }
       const uint8_t* name = here + offsetof(QemuSaver, padded_name);
       if (*name == 'r' && std::memcmp(name, kSaverOfRam, sizeof kSaverOfRam) == 0 &&
           is_listed(address + at, load<QemuSaver>(here)))
         saver_of_ram_ = address + at;
     }
-    return largest_block_ != 0 && saver_of_ram_ != 0;
+    return records.size() >= largest.size() && saver_of_ram_ != 0;
   };
   if (!search_heaps(large_blocks.process(), large_blocks.blocks(), Until::kFound, search))
     throw Error(Error::kFailed, "its QEMU's lists of RAM blocks and devices were not found");
+  size_t longest = 0;
+  for (const uint64_t start : records) {
+    const size_t length = list_from<QemuRamBlock>(start).size();
+    if (length > longest) largest_block_ = start;
+    longest = std::max(longest, length);
+  }
 }
 
 SmallBlocks QemuRecords::read_small_blocks() const {

@@ -75,6 +75,18 @@ TEST_F(Records, HaveTheBlocksThatMigrate) {
   EXPECT_THAT(find().devices(), ElementsAre("ram 0"));
 }
 
+TEST_F(Records, HaveAllOfSeveralLargestBlocks) {
+  constexpr uint64_t kHalf = kRamBytes / 2;
+  add(0, "pc.ram", ram_, kHalf);
+  add(1, "memdimm", static_cast<char*>(ram_) + kHalf, kHalf);
+  const guest::Block first{address_of(ram_), kHalf}, second{address_of(ram_) + kHalf, kHalf};
+  for (const auto& blocks : {std::vector{first, second}, std::vector{second, first}}) {
+    const QemuRecords records(
+        guest::ProcessMemory(guest::Process::open(::getpid()).value(), blocks));
+    EXPECT_EQ(records.list_large_blocks(), (LargeBlocks{{"memdimm", kHalf}, {"pc.ram", kHalf}}));
+  }
+}
+
 TEST_F(Records, TakeOnlyTheSmallBlocksWhoseSizeIsRight) {
   const SmallBlocks sent{{"pc.bios", pages_from(3000, 2)},
                          {"pc.rom", pages_from(4000, 2)},

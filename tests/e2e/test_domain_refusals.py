@@ -190,7 +190,8 @@ def test_a_device_that_the_destinations_qemu_lacks_is_foretold(lab):
     emulator = f"<emulator>{program}</emulator>"
     random = "<rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>"
     fleet.start(SOURCE, "web", devices=emulator + random)
-    fleet.start(SOURCE, "plain", devices=emulator + "<video><model type='vga'/></video>")
+    aliases = "<controller type='scsi'/><controller type='sata'/>"  # "lsi" and "ahci"
+    fleet.start(SOURCE, "plain", devices=emulator + aliases + "<video><model type='vga'/></video>")
     fleet.wait_until_listed({"web": SOURCE, "plain": SOURCE})
     (refusal,) = refusals_of_dry_run(fleet).items()
     assert refusal[0] == "web" and "without the device virtio-rng-pci" in refusal[1]

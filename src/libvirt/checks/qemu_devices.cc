@@ -20,9 +20,11 @@ constexpr Duration kPatience = 4s;  // the coordinator waits 15 s for all of a h
 constexpr Duration kKeptIfMet = 10min;
 constexpr Duration kKeptIfUnmet = 2s;
 
-// All that a QEMU prints which waits for a migration, and is asked for its types.
+// All that a QEMU prints which waits for a migration, and is asked for its types. Only `info qdm`
+// has their aliases, such as "lsi", which libvirt uses too.
 std::string ask_for_types(const Path& emulator, const std::string& user_and_group) {
   constexpr char kQuestions[] = R"({"execute":"qmp_capabilities"}
+{"execute":"human-monitor-command","arguments":{"command-line":"info qdm"}}
 {"execute":"qom-list-types","arguments":{"implements":"device"}}
 {"execute":"quit"})";
   const File output(::memfd_create("types", MFD_CLOEXEC));
@@ -50,7 +52,9 @@ std::string find_lacking(const std::string& said, const std::string& names) {
   if (list == std::string::npos || said.find('\n', list) == std::string::npos) return "";
   for (const std::string& name :
        std::vector<std::string>(absl::StrSplit(names, ',', absl::SkipEmpty()))) {
-    if (said.find(fmt::format("\"name\": \"{}\"", name), list) == std::string::npos) return name;
+    if (said.find(fmt::format("\"name\": \"{}\"", name), list) == std::string::npos &&
+        said.find(fmt::format(R"(alias \"{}\")", name)) == std::string::npos)
+      return name;
   }
   return "";
 }

@@ -47,6 +47,7 @@ struct RequestContext {
   bool is_ordered = true;       // an OpenMove has the coordinator's signature
   int64_t clock_ms = 0;         // by the proto::SteadyClock
   bool needs_own_host = false;  // by its group's rule; read only for a HandOver with a group_mate
+  proto::DrainRecord::State drain_state = proto::DrainRecord::RUNNING;  // of a HandOver's move
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and

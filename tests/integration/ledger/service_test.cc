@@ -368,6 +368,28 @@ TEST_F(ServiceTest, AHostThatRegistersInAnotherRackTakesItsCordonAlong) {
   });
 }
 
+TEST_F(ServiceTest, AHandoverBecomesAnAbortOnceItsDrainIsPausedOrCancelled) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto hand_over_in = [&](proto::DrainRecord::State state,
+                                  uint64_t id) -> Task<std::string> {
+      const std::string gang = (co_await change(source_, open(id))).move().gang();
+      co_await catch_up();
+      proto::DrainRecord drain = *ledger().drains.find(gang);
+      drain.set_state(state);
+      co_await cluster_.put(ledger().drains.key(gang), drain.SerializeAsString());
+      const GuestRecord after = co_await change(destination_, hand_over(id));
+      EXPECT_FALSE(after.has_move());
+      drain.set_state(proto::DrainRecord::RUNNING);
+      co_await cluster_.put(ledger().drains.key(gang), drain.SerializeAsString());
+      co_return after.owner();
+    };
+    EXPECT_EQ(co_await hand_over_in(proto::DrainRecord::PAUSED, 1), "source");
+    EXPECT_EQ(co_await hand_over_in(proto::DrainRecord::CANCELLING, 2), "source");
+    EXPECT_EQ(co_await hand_over_in(proto::DrainRecord::RUNNING, 3), "destination");
+  });
+}
+
 TEST_F(ServiceTest, AHandoverBesideAMemberOfItsGroupGoesByTheRuleOfThatMoment) {
   run([&]() -> Task<> {
     co_await prepare();

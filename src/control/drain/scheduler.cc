@@ -123,6 +123,7 @@ class Step {
                            .wants_quiet_hosts = entry.retry.needs_quiet_hosts(),
                            .rank = cluster_.rank(entry.definition, state.record),
                            .seconds_waiting = to_seconds(now() - entry.placed_at),
+                           .keeps_failing = entry.is_retry(),
                            .hosts_left = static_cast<int>(entry.left_hosts.size())};
     if (phase == Phase::kWaiting) {
       situation_.hosts[guest.destination].spare_memory -= guest.memory;

@@ -72,6 +72,7 @@ struct Situation {
     bool wants_quiet_hosts = false;     // it shares its cores with no other domain's move
     int64_t rank = 0;                   // as ClusterView::rank()
     double seconds_waiting = 0;         // since a plan has placed it
+    bool keeps_failing = false;         // its attempts do
     // Of its move.
     double seconds_open = 0;
     bool awaits_destination = false;

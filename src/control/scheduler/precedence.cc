@@ -23,6 +23,7 @@ double demand_of(const Situation::Guest& guest, double cap) {
     return std::max(guest.pace->bytes_per_second / (1 - guest.pace->waiting),
                     guest.seconds_open < kSettlingSeconds ? kUsualSpeed : 0);
   }
+  if (guest.keeps_failing) return 0;  // or each of its attempts would renew the others' wait
   const double seconds =
       guest.phase == Phase::kWaiting ? guest.seconds_waiting : guest.seconds_open;
   return seconds < kPatienceSeconds ? kUsualSpeed : 0;

@@ -124,6 +124,15 @@ TEST_F(SchedulerTest, AHigherRankThatCannotStartHoldsTheOthersUpOnlyForAWhile) {
   EXPECT_EQ(start(), 4);
 }
 
+TEST_F(SchedulerTest, AHigherRankWhoseAttemptsKeepFailingHoldsNobodyUp) {
+  add(4, 0);
+  add(1, 1, kGiB, kTo).rank = 5;
+  EXPECT_EQ(start(), 1);
+  EXPECT_EQ(start(), 0);
+  guest(4).keeps_failing = true;
+  EXPECT_GT(start(), 0);
+}
+
 TEST_F(SchedulerTest, AGuestThatIsPutFirstStartsAlthoughTheUplinkIsFull) {
   add_to_each_source(4);
   start();

@@ -204,13 +204,24 @@ Routes routes_of_return(const Records& records, const Names& places) {
       homes[drain].merge(records.hosts_at(place));
     }
   }
-  const auto left_home = [&](const proto::MoveRecord* move) {
-    return value_at(homes, move->gang()).contains(move->source());
+  // Where a guest returns to that this move took away, or an empty text. If its host has been
+  // forgotten, that is the rack which was drained.
+  const auto home_of = [&](const proto::MoveRecord* move) -> std::string {
+    if (value_at(homes, move->gang()).contains(move->source())) return move->source();
+    const auto& drained = records.ledger.drains.find(move->gang())->places();
+    if (!homes.contains(move->gang()) || records.ledger.hosts.revision(move->source()) != 0 ||
+        has(drained, move->source()))
+      return "";
+    const auto rack = std::ranges::find_if(drained, [&](const std::string& place) {
+      return places.contains(place) && records.racks().contains(place);
+    });
+    return rack == drained.end() ? "" : *rack;
   };
+  const auto left_home = [&](const proto::MoveRecord* move) { return !home_of(move).empty(); };
   Routes routes;
   for (const auto& [guest, trail] : trails(records).moves) {
     const auto first = std::ranges::find_if(trail, left_home);
-    if (first != trail.end()) routes[guest] = (*first)->source();
+    if (first != trail.end()) routes[guest] = home_of(*first);
   }
   require_drains_of(records, [&](const proto::MoveRecord& move) {
     return routes.contains(present_name(records, move));

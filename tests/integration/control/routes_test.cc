@@ -55,6 +55,20 @@ TEST_F(DomainsTest, AGuestThatStopsAfterItsMoveWasStillMoved) {
   });
 }
 
+TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostReturnToItsRack) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    co_await go_away("r1-h03");
+    api::ForgetHost forget;
+    forget.set_host("r1-h03");
+    co_await cluster_api().forget_host(forget, "ada");
+    api::DrainRequest back;
+    back.add_return_to("r1");
+    EXPECT_EQ((co_await finish(co_await start(back))).moves().guests(), 12);
+    EXPECT_EQ(guests_in("r1"), 12);
+  });
+}
+
 TEST_F(CoordinatorTest, AHostsOwnDrainCountsAfterItsCordonHasEndedWithItsRacks) {
   test([&]() -> Task<> {
     for (const auto* place : {"r1-h01", "r1"}) co_await drain(place, "r2");

@@ -10,8 +10,13 @@ std::vector<proto::Finding> find_broken_rules(const Records& records) {
     const proto::GroupRecord* group = records.groups.find(guest->definition().group());
     if (group == nullptr || (!group->separate_hosts() && !group->separate_racks())) continue;
     const std::string& host = guest->owner();
-    together[{group->name(), group->separate_racks() ? records.rack_of(host) : host}].insert(
-        guest->definition().name());
+    std::string place = host;
+    if (group->separate_racks()) {  // under the first of its spellings
+      Names spellings = records.ledger.spellings_of(records.rack_of(host));
+      std::erase_if(spellings, [&](const auto& name) { return !records.racks().contains(name); });
+      place = spellings.empty() ? records.rack_of(host) : *spellings.begin();
+    }
+    together[{group->name(), place}].insert(guest->definition().name());
   }
   std::vector<proto::Finding> findings;
   for (const auto& [where, guests] : together) {

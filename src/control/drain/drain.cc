@@ -44,6 +44,8 @@ void Drain::add_reservations(OtherDrains& others) const {
   for (const auto& [rack, counters] : state_.uplinks_at_start) {
     others.caps[rack].push_back(state_.record.cap_bits_per_second());
   }
+  // A paused drain may stay so for days. It plans anew where its room has been taken.
+  if (state_.record.state() == proto::DrainRecord::PAUSED) return;
   for (const auto& [name, entry] : state_.guests) {
     if (entry.stage != Stage::kWaiting || entry.destination.empty()) continue;
     others.memory[entry.destination] += entry.definition.memory_bytes();

@@ -194,7 +194,7 @@ Names ClusterView::racks_closed_to(const proto::GuestDefinition& guest) const {
   for (const std::string& host : own) --others[records.rack_of(host)];
   Names closed;
   for (const auto& [rack, count] : others) {
-    if (count > 0) closed.insert(rack);
+    if (count > 0) closed.merge(ledger.spellings_of(rack));
   }
   return closed;
 }

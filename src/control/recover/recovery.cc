@@ -4,6 +4,7 @@
 #include "control/fleet/silence.h"
 #include "control/recover/restart_host.h"
 #include "control/state/stall_clock.h"
+#include "ledger/rules/rack_identity.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -39,7 +40,7 @@ std::string member_in_the_way(const ClusterView& cluster, const std::string& nam
   if (records.groups.find(group) == nullptr || !cluster.is_exclusive(group)) return "";
   for (const auto& [host, count] : records.hosts_of_group(group)) {
     const bool is_near = cluster.wants_separate_racks(group)
-                             ? records.rack_of(host) == records.rack_of(to)
+                             ? ledger::is_one_rack(records.rack_of(host), records.rack_of(to))
                              : host == to;
     const uint32_t own = host == to || host == guest.owner() ? 1 : 0;
     if (!is_near || count <= own) continue;

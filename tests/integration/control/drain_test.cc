@@ -135,6 +135,23 @@ TEST_F(DrainTest, BooksTheDisksThatOpenMovesWillFillAndLaterBelievesTheirReports
   });
 }
 
+TEST_F(DrainTest, AGroupInSeparateRacksTakesTwoSpellingsForOneRack) {
+  test([&]() -> Task<> {
+    for (const auto* rack : {"r4", "r04", "r5"}) co_await racks_->add_rack(rack, 3, kHost);
+    co_await racks_->add_guests("r5", 1, kGuest, "ha");
+    co_await coordinator().catch_up();
+    co_await eventually([&] { return racks_->cap("r5") > 0 && racks_->cap("r04") > 0; });
+    proto::GroupRecord group;
+    group.set_name("ha");
+    group.set_separate_racks(true);
+    co_await cluster_api().set_group(group, "ada");
+    api::DrainRequest both = request("r5", "r4");
+    both.add_to("r04");
+    EXPECT_EQ((co_await finish(co_await start(both))).moves().committed(), 1);
+    EXPECT_EQ(guests_in("r5"), 2);
+  });
+}
+
 TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
   test(
       [&]() -> Task<> {
@@ -382,6 +399,22 @@ TEST_F(DrainTest, PausesResumesAndCancels) {
     co_await update_drain(started, api::UpdateDrain::CANCEL);
     EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);
     EXPECT_EQ(guests_in("r1"), 12);
+  });
+}
+
+TEST_F(DrainTest, APausedDrainKeepsNoRoomFromAnotherAndOverfillsNoHostAfterwards) {
+  test([&]() -> Task<> {
+    co_await racks_->add_guests("r2", 4, kGuest);
+    co_await coordinator().catch_up();
+    const api::Drain routine = co_await start_held(request("r1", "r3"));
+    co_await update_drain(routine, api::UpdateDrain::PAUSE);
+    co_await eventually(
+        [&] { return drain_api().report(routine.id()).drain().moves().moving() == 0; });
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await drain("r2", "r3")).moves().committed(), 12);
+    co_await update_drain(routine, api::UpdateDrain::RESUME);
+    EXPECT_EQ((co_await finish(routine)).moves().committed(), 6);
+    for (const auto* host : {"r3-h01", "r3-h02", "r3-h03"}) EXPECT_EQ(guests_in(host), 6);
   });
 }
 

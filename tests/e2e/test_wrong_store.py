@@ -133,19 +133,19 @@ def test_no_revision_of_an_accepted_store_hides_an_unmanaged_guest(lab):
     def read(table, revision=0):
         """The owner's record, and the store's latest revision."""
         key = base64.b64encode(f"/gangway/{table}/{owner}".encode()).decode()
-        reply = etcd.json("POST /v3/kv/range", {"key": key, "revision": revision})
+        reply = wait_for(lambda: answer_to({"key": key, "revision": revision}))
         value = reply.get("kvs", [{}])[0].get("value", "")
         return base64.b64decode(value), int(reply["header"]["revision"])
 
     def is_named(revision=0):
         return message_types()["HostRecord"].FromString(read("hosts", revision)[0]).unmanaged_guests
 
-    def answers():
-        """A member with an old disk does not run at first, and is then a learner."""
+    def answer_to(question):
+        """A member with an old disk is down at first, and then a learner. The lead may change."""
         with contextlib.suppress(OSError), contextlib.closing(etcd.connection):
-            return etcd.send("POST /v3/kv/range", {"key": "AA=="}).status == 200
+            reply = etcd.send("POST /v3/kv/range", question)
+            return reply.status == 200 and json.loads(reply.body)
 
-    wait_for(answers)
     _, first = read("disputes")
     lab.gangway("store", "accept", status(lab)["store_id"])
     wait_for(lambda: is_named() and not read("disputes")[0])

@@ -6,6 +6,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/memory_limit.h"
 #include "daemon/check.h"
@@ -42,6 +43,10 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// This process has guests' memory and the vault's keys. The kernel ignores a limit on the size of a
+// core that it pipes to a program such as systemd-coredump.
+void keep_memory_out_of_cores() { std::ofstream("/proc/self/coredump_filter") << 0; }
+
 // There is no orderly shutdown. Guests are separate processes, and all of the daemon's promises
 // must hold after a crash anyway.
 Task<> exit_when_asked() {
@@ -74,6 +79,7 @@ void serve(const Options& options) {
   start_logging(config.log, config.name);
   spdlog::cfg::load_env_levels();
   raise_descriptor_limit();
+  keep_memory_out_of_cores();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   spawn("waiting for signals", exit_when_asked());

@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kReadAhead = 9 * (TlsSocket::kRecordSize + TlsSocket::kRecordOverhead);
 constexpr size_t kMinLowWater = 32 * kKiB;
 constexpr size_t kMaxLowWater = 512 * kKiB;
+// AES-GCM is safe for about 390 GB with one key (RFC 8446, 5.5), which a disk can pass, and OpenSSL
+// never renews it. A new key costs 27 bytes, so it comes often enough for every large move to try
+// it.
+constexpr uint64_t kBytesPerKey = 256 * kMiB;
 
 std::atomic<uint64_t> traffic = 0;
 
@@ -205,9 +209,15 @@ void TlsSocket::write(Bytes bytes) {
 }
 
 void TlsSocket::encrypt(Bytes bytes) {
+  const uint64_t key = bytes_encrypted_ / kBytesPerKey;
   size_t count = 0;
   if (!bytes.empty() && SSL_write_ex(session_, bytes.data(), bytes.size(), &count) != 1) {
     throw Error(Error::kUnknown, "{}", tls_error());
+  }
+  if (bytes_encrypted_ / kBytesPerKey == key) return;
+  if (SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1 ||
+      SSL_do_handshake(session_) != 1) {
+    throw Error(Error::kUnknown, "renewing its key: {}", tls_error());
   }
 }
 

@@ -81,7 +81,13 @@ void write_start_hook() {
   for (const std::string daemon : kDaemons) fs::remove(kReceipt + daemon);
   const Path directory = Path(kHook).parent_path(), of_daemon = Path(kDaemonHook).parent_path();
   fs::create_directories(directory);
-  replace_file(kHook, script, 0755);
+  // libvirt runs every program in that directory. So a draft is none until it is whole.
+  const Path draft = std::string(kHook) + ".new";
+  fs::remove(draft);
+  replace_file(draft, script);
+  fs::permissions(draft, fs::perms{0755});
+  fs::rename(draft, kHook);
+  sync_directory(directory);
   fs::create_directory(of_daemon);
   fs::remove(kDaemonHook);
   fs::create_symlink(kHook, kDaemonHook);

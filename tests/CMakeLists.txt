@@ -69,6 +69,12 @@ set_target_properties(devious-guest PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_
 add_dependencies(guest_integration_test devious-guest)
 target_compile_definitions(guest_integration_test PRIVATE DEVIOUS_GUEST="$<TARGET_FILE:devious-guest>")
 
+add_library(failing_calls SHARED support/failing_calls.cc)
+target_include_directories(failing_calls PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+set_target_properties(failing_calls PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(disks_test failing_calls)
+target_link_libraries(libvirt_test failing_calls)
+
 add_executable(test-supervisor support/supervisor_main.cc)
 target_link_libraries(test-supervisor gangway_etcd)
 set_target_properties(test-supervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

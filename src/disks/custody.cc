@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/absent.h"
 #include "base/error.h"
 #include "base/guarded_file.h"
 #include "disks/old_copies.h"
@@ -26,8 +27,7 @@ bool are_same(const Place& one, const Place& other) {
 // All names that a file has in one directory.
 std::vector<Place> names_beside(const Place& place, ino_t inode) {
   std::vector<Place> names;
-  std::error_code gone;
-  for (const Path& each : fs::directory_iterator(name_of_open(*place.directory), gone)) {
+  for (const Path& each : list_or_absent(name_of_open(*place.directory))) {
     Place name = place.beside(each.filename().native());
     if (inode != 0 && inode_at(name) == inode) names.push_back(std::move(name));
   }
@@ -186,11 +186,11 @@ bool Custody::is_torn() const {
   });
 }
 
-std::string Custody::why_missing() const {
+std::string Custody::why_missing(const std::function<bool(const Path&)>& counts) const {
   if (is_torn()) return "the copy of its local disks was never completed";
   for (const auto& [path, hidden] : disks_) {
     const Path here = directories_.on_host(path);
-    if (exists(here) || exists(here.parent_path() / hidden)) continue;
+    if (exists(here) || exists(here.parent_path() / hidden) || (counts && !counts(path))) continue;
     return fmt::format(
         "{:.200} is missing, also under the name {}; mount its file system, or put it back",
         path.string(), hidden);
@@ -199,21 +199,23 @@ std::string Custody::why_missing() const {
 }
 
 // It syncs in any case, since a daemon may have died as it renamed a disk.
-void Custody::claim() const {
+std::vector<Path> Custody::claim() const {
   if (is_torn()) throw Error(Error::kConflict, "{}", why_missing());
   const std::vector<Names> all = names_in_use();
-  for (const Names& names : all) {
-    // Somebody has moved it away while it was lent the name.
-    if (names.ending(kWhole).status() && !names.moving.status() && !names.is_lent())
-      names.ending(kWhole).rename_to(names.moving);
-    names.take_own();
-  }
+  for (const Names& names : all) names.take_own();
   sync();
+  std::vector<Path> set_aside;
   for (const Names& names : all) {
-    for (const char* ending : {kWhole, kKept}) {
-      if (are_same(names.own, names.ending(ending))) names.ending(ending).remove();
+    const Place mark = names.ending(kWhole), kept = names.ending(kKept);
+    // The guest may have gone on with another file, so this one must never get the name back.
+    if (const auto status = mark.status(); status && status->st_nlink == 1) {
+      if (!mark.rename_to(kept)) throw in_the_way(kept);
+      set_aside.push_back(kept.path);
     }
+    remove_if_there(mark);
+    if (are_same(names.own, kept)) kept.remove();
   }
+  return set_aside;
 }
 
 // The marks go last, or a torn copy would pass for a whole one after a crash.
@@ -257,6 +259,23 @@ std::optional<Path> find_hidden(const Path& path, ino_t inode) {
     }
   }
   return std::nullopt;
+}
+
+// A move may rename it between any two looks, so the last is at its own name again.
+File find_even_if_hidden(const Path& path) {
+  const auto find = [](const Path& name) {
+    File found(::open(name.c_str(), O_PATH | O_CLOEXEC), name);
+    if (!found) require_absent(errno, name);
+    return found;
+  };
+  if (File found = find(path)) return found;
+  const std::string end = fmt::format("-{}{}", shortened(path.filename()), kMoving);
+  for (const Path& each : list_or_absent(path.parent_path())) {
+    if (!each.filename().native().starts_with(kOwnPrefix) || !each.native().ends_with(end))
+      continue;
+    if (File found = find(each)) return found;
+  }
+  return find(path);
 }
 
 size_t count_own_names(const Place& place) {

@@ -18,6 +18,7 @@
 // that its move has not hidden. The calls block, throw Error, sync, and are safe to repeat.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/units.h"
@@ -54,8 +55,11 @@ class Custody {
   // ---- For the Settler
 
   bool is_torn() const;
-  std::string why_missing() const;  // empty if each is here and whole, under either of its names
-  void claim() const;               // throws Error::kConflict if another file has taken a name
+  // Empty if each that counts is here and whole, under either of its names.
+  std::string why_missing(const std::function<bool(const Path&)>& counts = nullptr) const;
+  // Throws Error::kConflict if another file has taken a hidden disk's name. A disk that was deleted
+  // or replaced while it had its name becomes a .kept file. It returns those.
+  std::vector<Path> claim() const;
   enum class Fate { kRemoved, kOld, kKept };
   // Returns those that it has just set aside. Old copies are named after the winner.
   std::vector<Path> give_up(Fate fate, const std::string& winner = "") const;
@@ -72,6 +76,8 @@ class Custody {
 
 // Where a move has hidden this file, whose path that was. Nothing if none has.
 std::optional<Path> find_hidden(const Path& path, ino_t inode);
+// Opens the file with O_PATH, even while a move hides it. The result is empty if there is none.
+File find_even_if_hidden(const Path& path);
 size_t count_own_names(const Place& place);  // the file's links that Gangway has made beside it
 
 struct Torn {

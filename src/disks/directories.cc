@@ -78,8 +78,13 @@ bool Place::link_from(const File& unnamed) const {
     if (errno == EEXIST) return false;
     throw system_error("making " + path.string());
   }
-  sync_whole(unnamed, path);
-  sync_whole(*directory, path);
+  try {
+    sync_whole(unnamed, path);
+    sync_whole(*directory, path);
+  } catch (const Error&) {
+    ::unlinkat(directory->descriptor(), name.c_str(), 0);  // or a later move would rely on it
+    throw;
+  }
   return true;
 }
 

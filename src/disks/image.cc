@@ -159,6 +159,8 @@ void Original::require_untouched(const Place& place) const {
 Copy::Copy(const File& hint, Path path, proto::FileFacts facts)
     : Image(hint, std::move(path), O_RDWR) {
   facts_ = std::move(facts);
+  // An earlier daemon may have died before it could empty it. Not every file system heeds O_DIRECT.
+  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   resize(facts_.size());
   reserve(0, facts_.size());
 }
@@ -208,14 +210,27 @@ void Copy::write(std::span<const Change> changes, uint64_t size) const {
       runs.back().bytes += kPageSize;
     }
   }
-  for (const auto& [at, bytes, from] : runs) {
+  for (const Run& run : runs) {
+    const uint64_t at = run.at, bytes = run.bytes;
+    const uint8_t* from = run.from;
     if (from == nullptr) {
       zero(at, bytes);
       continue;
     }
-    file_.write_at(at, {from, bytes});
+    empty_if_it_fails([&] { file_.write_at(at, {from, bytes}); });
     if (at + bytes > size) resize(size);
   }
+}
+
+void Copy::sync() const {
+  empty_if_it_fails([this] { file_.sync(); });
+}
+
+void Copy::empty_if_it_fails(const std::function<void()>& step) const try {
+  step();
+} catch (const Error&) {
+  std::ignore = ::ftruncate(file_.descriptor(), 0);
+  throw;
 }
 
 uint64_t Copy::missing_bytes() const {
@@ -231,7 +246,7 @@ void Copy::take_owner_and_time() const {
       ::futimens(file_.descriptor(), times) != 0) {
     throw system_error("setting the owner of " + path_.string());
   }
-  sync_whole(file_, path_);
+  empty_if_it_fails([this] { sync_whole(file_, path_); });
 }
 
 }  // namespace gangway::disks

@@ -71,12 +71,16 @@ class Copy : public Image {
   };
   void write(std::span<const Change> changes, uint64_t size) const;
   void zero(uint64_t offset, uint64_t bytes) const;
+  // If this or a write fails, the copy is emptied. Its disk may lack what a cache still shows, and
+  // a later attempt would find nothing to write, and sync without an error.
+  void sync() const;
   uint64_t missing_bytes() const;  // of the room that its original has
   void take_owner_and_time() const;
   bool link_to(const Place& place) const { return place.link_from(file_); }
 
  private:
   void reserve(uint64_t offset, uint64_t bytes) const;
+  void empty_if_it_fails(const std::function<void()>& step) const;
 };
 
 }  // namespace gangway::disks

@@ -53,6 +53,24 @@ def test_shut_off_domains_keep_their_groups_rule_and_need_room(lab, rule, places
         assert "has room to start it" in found["huge"]["reason"]
 
 
+def test_a_definition_stays_if_its_secret_or_its_kernel_may_differ_there(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    uuid, kernel = "5a1d0c52-0000-4000-8000-000000000009", "/var/lib/libvirt/boot/kernel"
+    for host in fleet.uris:
+        secret = f"<secret ephemeral='yes' private='yes'><uuid>{uuid}</uuid></secret>"
+        fleet.connection(host).secretDefineXML(secret).setValue(host.encode())
+        file = lab.layout.host(host).libvirt / kernel.removeprefix("/var/")
+        file.parent.mkdir(exist_ok=True)
+        file.write_bytes(bytes((4 << 20) + (20 << 10)) + host.encode() + bytes(4 << 20))
+    encrypted = TPM.replace("'2.0'/>", f"'2.0'><encryption secret='{uuid}'/></backend>")
+    fleet.connection(SOURCE).defineXML(xml("keyed", devices=encrypted))
+    booted = xml("booted").replace("</os>", f"<kernel>{kernel}</kernel></os>")
+    fleet.connection(SOURCE).defineXML(booted)
+    found = definitions(fleet, status=3)
+    assert "cannot be compared" in found["keyed"]["reason"]
+    assert "other content" in found["booted"]["reason"]
+
+
 def test_a_definition_goes_to_the_host_that_has_its_private_secret(lab):
     fleet = Fleet(lab, tpms=True)
     uuid = "5a1d0c52-0000-4000-8000-000000000008"

@@ -312,7 +312,7 @@ Task<> IncomingCopy::seal(const proto::SealCopy& request) {
                 copy_->path().string(), parts_.host.member.name());
   }
   const auto sync = [copy = copy_, size = size_] {
-    copy->file().sync();
+    copy->sync();
     if (copy->file().size() != size)
       throw Error(Error::kConflict, "has had its copy of {:.200} resized", copy->path().string());
   };

@@ -32,6 +32,13 @@ bool has_repaired_name(const proto::GuestDefinition& definition) {
   return definition.libvirt().obstacle() == kNameIsNotUtf8;
 }
 
+// One domain's sick file must not hide the others. Whoever acts on that domain looks again.
+void unless_a_file_fails(const std::function<void()>& look) try {
+  look();
+} catch (const std::runtime_error& error) {
+  spdlog::debug("listing domains: {}", error.what());
+}
+
 proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
   proto::LibvirtDomain domain;
   domain.set_uuid(listed.uuid);
@@ -148,13 +155,18 @@ Task<> Inventory::list() {
   }
   std::set<MoveId> never_ran, lack_disks;
   co_await libvirt_.run([&](DomainHost& host) {
-    for (const DomainHost::Listed& each : host.list())
-      found[each.uuid] = {each, host.stamp_of(names_of(each))};
+    for (const DomainHost::Listed& each : host.list()) {
+      found[each.uuid].first = each;
+      unless_a_file_fails([&] { found[each.uuid].second = host.stamp_of(names_of(each)); });
+    }
     for (const auto& [file, directory] : arrivals) {
       if (host.state_of(file.guest().libvirt(), directory).never_ran)
         never_ran.insert(MoveId{file.move()});
       const disks::Custody copies(host.disk_directories(), file.move(), file.guest().libvirt());
-      if (copies.is_torn()) lack_disks.insert(MoveId{file.move()});
+      const MoveId move{file.move()};
+      unless_a_file_fails([&] {
+        if (copies.is_torn()) lack_disks.insert(move);
+      });
     }
   });
   never_ran_ = std::move(never_ran);

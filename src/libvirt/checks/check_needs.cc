@@ -46,8 +46,10 @@ std::string why_unmet(virConnectPtr connection, Needs& host, const std::string& 
                            kWhichDisksMove)
              : fmt::format("has no {} on the storage where its disk is", path);
 } catch (const Error& error) {
-  // One daemon that is down must not keep out the domains that do not need it.
+  // One daemon that is down, or one sick file, must not keep out the domains that do not need it.
   if (error.kind() != Error::kUnknown) throw;
+  return fmt::format("cannot tell whether it has what the domain needs: {}", error.what());
+} catch (const std::filesystem::filesystem_error& error) {
   return fmt::format("cannot tell whether it has what the domain needs: {}", error.what());
 }
 

@@ -1,12 +1,13 @@
 #include "libvirt/checks/keys.h"
 
 #include <absl/strings/escaping.h>
+#include <libvirt/virterror.h>
 #include <openssl/evp.h>
 
 #include <map>
 #include <mutex>
 
-#include "base/file.h"
+#include "base/absent.h"
 #include "libvirt/connection/lookup.h"
 #include "page/digest.h"
 
@@ -25,18 +26,19 @@ std::set<std::string> keys_of(pugi::xml_node domain) {
   return names;
 }
 
-// Empty if there is none. libvirt gives no client a private secret, but keeps it in a file.
-std::string value_of(virConnectPtr connection, const std::string& name) {
+// Empty if there is none, and nothing if it cannot be read. libvirt gives no client a private
+// secret, but keeps it in a file unless it is ephemeral.
+std::optional<std::string> value_of(virConnectPtr connection, const std::string& name) {
   const auto secret = look_up_secret(connection, name, {VIR_SECRET_USAGE_TYPE_VOLUME});
   char uuid[VIR_UUID_STRING_BUFLEN];
   if (!secret || virSecretGetUUIDString(secret.get(), uuid) != 0) return "";
   size_t size = 0;
   if (const auto bytes = own(virSecretGetValue(secret.get(), &size, 0), free))
-    return {reinterpret_cast<const char*>(bytes.get()), size};
-  const Path file = fmt::format("{}/{}.base64", kSecrets, uuid);
+    return std::string(reinterpret_cast<const char*>(bytes.get()), size);
+  if (virGetLastErrorCode() == VIR_ERR_NO_SECRET) return "";
+  const auto text = read_or_absent(fmt::format("{}/{}.base64", kSecrets, uuid));
   std::string value;
-  if (std::filesystem::exists(file)) absl::Base64Unescape(read_file(file), &value);
-  return value;
+  return text && absl::Base64Unescape(*text, &value) ? std::optional(value) : std::nullopt;
 }
 
 // scrypt takes 16 MiB and about 50 ms, so each result is remembered.
@@ -64,15 +66,21 @@ std::set<std::string> key_needs_of(virConnectPtr connection, pugi::xml_node defi
   const std::set<std::string> in_use = keys_of(running);
   std::set<std::string> needs;
   for (const std::string& name : keys_of(definition)) {
-    const std::string value = in_use.contains(name) ? "" : value_of(connection, name);
-    if (!value.empty()) needs.insert(fmt::format("key {} {}", fingerprint(value, name), name));
+    const auto value = in_use.contains(name) ? "" : value_of(connection, name);
+    if (!value) {
+      throw Error(Error::kConflict,
+                  "its next boot uses the secret {:.100}, which is private and in no file, so it "
+                  "cannot be compared; define it with ephemeral='no', or start the domain with it",
+                  name);
+    }
+    if (!value->empty()) needs.insert(fmt::format("key {} {}", fingerprint(*value, name), name));
   }
   return needs;
 }
 
 std::string why_key_differs(virConnectPtr connection, const std::string& print,
                             const std::string& name) {
-  const std::string value = value_of(connection, name);
+  const std::string value = value_of(connection, name).value_or("");
   if (value.empty()) return fmt::format("has no secret {:.200}, or that has no value", name);
   if (fingerprint(value, name) == print) return "";
   return fmt::format("has another value in the secret {:.200}", name);

@@ -14,8 +14,8 @@
 
 namespace gangway::libvirt {
 
-// Each is a <domain> of this host, and `running` may be null. A secret that has no value here, or
-// is both private and ephemeral, gives no need.
+// Each is a <domain> of this host, and `running` may be null. A secret that has no value here gives
+// no need. It throws for one that is private and in no file, such as an ephemeral one.
 std::set<std::string> key_needs_of(virConnectPtr connection, pugi::xml_node definition,
                                    pugi::xml_node running);
 

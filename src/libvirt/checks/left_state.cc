@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <libvirt/virterror.h>
-#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
+#include "base/absent.h"
 #include "base/guarded_file.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/own_files.h"
@@ -38,18 +37,8 @@ std::set<Path> find_state(pugi::xml_node domain) {
   std::set<Path> found = own_variables_of(domain);
   for (const Path& usual : usual_variables_of(domain)) found.insert(usual);
   found.insert(Path(kTpms) / pugi::xpath_query("uuid").evaluate_string(domain));
-  std::error_code ignored;
-  std::erase_if(found, [&](const Path& path) { return !fs::exists(path, ignored); });
+  std::erase_if(found, [](const Path& path) { return !stat_if_visible(path); });
   return found;
-}
-
-// A file system that Gangway does not know may well be shared, and the guest may be using the file.
-bool is_on_own_disk(const Path& path) {
-  constexpr long kZfs = 0x2fc12fc1;
-  static const std::set<long> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,    kZfs,
-                                     F2FS_SUPER_MAGIC, TMPFS_MAGIC,     OVERLAYFS_SUPER_MAGIC};
-  struct statfs system{};
-  return ::statfs(path.c_str(), &system) == 0 && kLocal.contains(system.f_type);
 }
 
 // This host may be serving it to the host that runs the guest.
@@ -59,8 +48,14 @@ bool is_locked(const Path& path) {
                                [](const Path& entry) { return is_locked(entry); });
   }
   const File file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  if (!file) {
+    if (errno != ENXIO) require_absent(errno, path);  // a socket has no lock
+    return false;
+  }
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  return file && ::fcntl(file.descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  if (::fcntl(file.descriptor(), F_OFD_GETLK, &lock) != 0)
+    throw system_error("looking for a lock on " + path.string());
+  return lock.l_type != F_UNLCK;
 }
 
 void move_aside(const Path& path) {

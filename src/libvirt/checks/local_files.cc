@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "base/absent.h"
 #include "base/guarded_file.h"
 #include "disks/custody.h"
 #include "disks/hints.h"
@@ -13,6 +14,7 @@
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/belongings.h"
 #include "libvirt/storage/layers.h"
+#include "libvirt/storage/mounts.h"
 #include "libvirt/storage/open_disks.h"
 
 namespace gangway::libvirt {
@@ -22,8 +24,6 @@ constexpr size_t kMaxFiles = 48;  // a record names each twice
 constexpr uint64_t kBlockBytes = 512;
 // Without it, a running domain that writes to a local disk stays on its host, with the reason.
 constexpr bool kRunningDisksMove = true;
-
-Path as_it_is(const Path& path) { return path; }
 
 struct Image {
   Layer layer;
@@ -82,16 +82,26 @@ bool shows_its_backing_file(const Layer& layer, const Path& content) {
 
 // Other domains of this host. Each name is empty if there is none.
 struct OtherUsers {
-  std::string certain;   // it names the file, or has it in a backing chain
-  std::string possible;  // one of its chains cannot be followed
+  std::string certain;             // it names the file, or has it in a backing chain
+  std::string possible{};          // one of its chains cannot be followed
+  std::optional<Error> failure{};  // if that may pass
 };
 
+// Whether `other` is a name for `real`, which has no links. A mount that fails has not that file.
+bool leads_to(const Path& other, const Path& real) {
+  if (!other.is_absolute()) return false;
+  std::error_code error;
+  if (const Path found = std::filesystem::weakly_canonical(other, error); !error)
+    return found == real;
+  const Mounts mounts;
+  if (mounts.point_above(resolve_guarded(other)) == mounts.point_above(real))
+    require_absent(error.value(), other);
+  return false;
+}
+
 OtherUsers other_users_of(virConnectPtr connection, const Path& path, const std::string& uuid) {
-  std::error_code ignored;
-  const Path real = std::filesystem::weakly_canonical(path, ignored);
-  const auto is_it = [&](const Path& other) {
-    return other.is_absolute() && std::filesystem::weakly_canonical(other, ignored) == real;
-  };
+  const Path real = std::filesystem::weakly_canonical(path);
+  const auto is_it = [&](const Path& other) { return leads_to(other, real); };
   OtherUsers users;
   for (const DomainHandle& domain : list_domains(connection, 0)) {
     if (uuid_of(domain.get()) == uuid) continue;
@@ -105,14 +115,20 @@ OtherUsers other_users_of(virConnectPtr connection, const Path& path, const std:
     }
     for (const auto& disk : xml.select_nodes("//disk[source]")) {
       try {
-        for (const Layer& layer : layers_of(connection, disk.node(), as_it_is)) {
+        std::map<Path, File> images;  // its own move may have hidden them, and may yet be undone
+        const auto content_of = [&](const Path& image) {
+          const File& found = images[image] = disks::find_even_if_hidden(image);
+          return found ? name_of_open(found) : Path();
+        };
+        for (const Layer& layer : layers_of(connection, disk.node(), content_of)) {
           if (is_it(layer.path) || (layer.header && is_it(layer.header->data_file))) return {name};
-          if (file_id(layer.path) && !shows_its_backing_file(layer, layer.path))
-            users.possible = name;
+          const File& image = images[layer.path];
+          if (image && !shows_its_backing_file(layer, name_of_open(image))) users.possible = name;
         }
       } catch (const Error& error) {
-        if (error.kind() == Error::kUnknown) throw;
+        if (virConnectIsAlive(connection) != 1) throw;
         users.possible = name;
+        if (error.kind() == Error::kUnknown) users.failure = error;
       }
     }
   }
@@ -148,11 +164,16 @@ std::string why_it_stays(virConnectPtr connection, const Image& image, bool is_r
   }
   if (!status || !S_ISREG(status->st_mode)) return "is a symbolic link, or no regular file";
   if (!is_written) return "";
+  if (!is_on_own_disk(layer.path)) return "is on a file system of a type that may be shared";
   if (status->st_nlink > 1) return "has more than one hard link";
   const OtherUsers others = other_users_of(connection, layer.path, uuid);
   if (!others.certain.empty())
     return fmt::format("is used by the domain {:.100} too", others.certain);
   if (others.possible.empty()) return "";
+  if (others.failure) {
+    throw Error(Error::kUnknown, "{:.200} may be a backing file of another domain: {}",
+                layer.path.string(), others.failure->what());
+  }
   return fmt::format(
       "may be a backing file of the domain {:.100}, which has a disk that is missing from its "
       "pool, or is not a plain raw or qcow2 image",
@@ -251,9 +272,8 @@ void offer_local_files(virConnectPtr connection, pugi::xml_node running, pugi::x
       return refuse(fmt::format("its local file {:.200} {}", path.string(), reason));
     if (files.contains({!image.is_written, path}))
       return refuse(fmt::format("it both writes to {:.200} and has it read-only", path.string()));
-    struct stat status{};
-    ::stat(path.c_str(), &status);
-    files[{image.is_written, path}] = status.st_blocks * kBlockBytes;
+    const auto status = stat_or_absent(path);
+    files[{image.is_written, path}] = status ? status->st_blocks * kBlockBytes : 0;
   }
   if (files.size() > kMaxFiles) return refuse(fmt::format("it has over {} local files", kMaxFiles));
   if (files.empty()) return;
@@ -276,8 +296,13 @@ std::string why_no_place(virConnectPtr connection, const Path& path,
                        path.parent_path().string());
   }
   try {
-    if (!is_on_local_storage(name_of_open(directories.nearest_directory(path))))
+    const File directory = directories.nearest_directory(path);
+    if (!is_on_local_storage(name_of_open(directory)))
       return fmt::format("has shared storage at {:.200}", path.parent_path().string());
+    if (!is_on_own_disk(name_of_open(directory))) {
+      return fmt::format("has a file system at {:.200} of a type that may be shared",
+                         path.parent_path().string());
+    }
     if (const auto place = directories.find(path); place && place->status())
       return fmt::format("already has a file at {:.200}; move that away", path.string());
   } catch (const Error& error) {

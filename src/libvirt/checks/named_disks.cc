@@ -97,7 +97,8 @@ void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& a
   for (; format_in(layer) == "qcow2" && layer.child("backingStore");
        layer = layer.child("backingStore")) {
     const std::optional<Qcow2Header> header = header_of(path_in(layer));
-    const Path next = header.value_or(Qcow2Header()).backing_file;
+    const std::vector<Path> chain = chain_of(path_in(layer));
+    const Path next = chain.size() > 1 ? chain[1] : Path();
     const pugi::xml_node stated = layer.child("backingStore"), known = layer_below(layer, next);
     // It has been flattened, unless only the XML has ever named its base. Either guess may give the
     // guest wrong data.
@@ -114,7 +115,8 @@ void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& a
       return;
     }
     if (!file_id(next) || known == stated) continue;
-    if (!known) check_may_use(chain_of(next), /*writes_first=*/false, neighbours, allowed);
+    if (!known)
+      check_may_use({chain.begin() + 1, chain.end()}, /*writes_first=*/false, neighbours, allowed);
     layer.append_copy(known);
     layer.remove_child(stated);
   }
@@ -138,7 +140,9 @@ void set_image(pugi::xml_node disk, const Path& old, Image image, Neighbours& ne
   const bool is_qcow2 = image.format != "raw" && read_qcow2_header(image.file);
   if (image.format == "qcow2" && !is_qcow2)
     throw Error(Error::kInvalid, "--disk {}: that file is no qcow2 image", target);
-  std::vector<Path> layers = is_qcow2 ? chain_of(image.file) : std::vector{image.file};
+  const auto chain = is_qcow2 ? links_of_chain(image.file) : std::vector<ChainLink>{{image.file}};
+  std::vector<Path> layers(chain.size());
+  std::ranges::transform(chain, layers.begin(), &ChainLink::file);
   const auto is_old = [&](const Path& file) {
     return file_id(old) && file_id(file) == file_id(old);
   };
@@ -151,11 +155,9 @@ void set_image(pugi::xml_node disk, const Path& old, Image image, Neighbours& ne
                 "disk. Give its format, as in {0}=raw:FILE or {0}=qcow2:FILE",
                 target);
   }
-  const auto has_data_file = [](const Path& file) {
-    return !header_of(file).value_or(Qcow2Header()).data_file.empty();
-  };
+  const auto has_data_file = [](const ChainLink& link) { return !link.data_file.empty(); };
   if ((!is_overlay && disk.select_node(".//encryption")) ||
-      (is_qcow2 && std::ranges::any_of(layers, has_data_file))) {
+      std::ranges::any_of(std::span(chain).first(layers.size()), has_data_file)) {
     throw Error(
         Error::kInvalid,
         "--disk {}: it has encryption or a data file, which a path does not describe. First "

@@ -7,7 +7,9 @@
 #include <fstream>
 #include <thread>
 
+#include "base/absent.h"
 #include "base/error.h"
+#include "libvirt/connection/xml.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -21,9 +23,10 @@ Path pid_file_of(const std::string& name) {
 
 // A move looks at these two tags dozens of times, and parsing the whole file costs far more than
 // reading it. Returns a <domstatus> that has only the <job>, if any.
-pugi::xml_document read_state_and_job(const std::string& name) try {
-  const std::string text = read_file(Path(kStateDirectory) / (name + ".xml"));
-  const std::string_view own = std::string_view(text).substr(0, text.find("<domain "));
+pugi::xml_document read_state_and_job(const std::string& name) {
+  const auto text = read_or_absent(Path(kStateDirectory) / (name + ".xml"));
+  if (!text) return {};  // it is not active
+  const std::string_view own = std::string_view(*text).substr(0, text->find("<domain "));
   const auto attributes_of = [&](std::string_view tag) {
     const size_t begin = std::min(own.find(tag), own.size());
     return own.substr(begin, own.find_first_of("/>", begin) - begin);
@@ -34,8 +37,6 @@ pugi::xml_document read_state_and_job(const std::string& name) try {
       fmt::format("{}>{}{}</domstatus>", attributes_of("<domstatus "), job, job.empty() ? "" : "/>")
           .c_str());
   return status;
-} catch (const Error&) {
-  return {};  // it is not active
 }
 
 std::optional<pid_t> locker_of(const Path& path) {
@@ -48,10 +49,14 @@ std::optional<pid_t> locker_of(const Path& path) {
 
 }  // namespace
 
+pugi::xml_document read_xml_or_absent(const Path& file) {
+  pugi::xml_document xml;
+  if (const auto text = read_or_absent(file)) xml.load_buffer(text->data(), text->size());
+  return sealed(std::move(xml));
+}
+
 pugi::xml_document read_status(const std::string& name) {
-  pugi::xml_document status;
-  status.load_file((Path(kStateDirectory) / (name + ".xml")).c_str());
-  return status;
+  return read_xml_or_absent(Path(kStateDirectory) / (name + ".xml"));
 }
 
 std::string lasting_job_of(const std::string& name) {
@@ -114,12 +119,15 @@ std::optional<std::filesystem::file_time_type> start_of_libvirtd() {
 }
 
 guest::Process find_process(const proto::LibvirtDomain& domain) {
-  const pid_t pid = std::atoi(read_file(pid_file_of(domain.name())).c_str());
+  const pid_t pid = std::atoi(read_or_absent(pid_file_of(domain.name())).value_or("").c_str());
   const std::optional<guest::Process> process = guest::Process::open(pid);
   // Another host chose the name and the UUID, and a neighbour's disk may be named by that UUID.
   const std::string option = fmt::format("{0}-uuid{0}{1}{0}", '\0', domain.uuid());
-  if (process && absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", pid)), option)) {
-    return *process;
+  try {
+    if (process && absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", pid)), option))
+      return *process;
+  } catch (const Error&) {
+    if (process->is_alive()) throw;
   }
   throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
 }
@@ -127,7 +135,8 @@ guest::Process find_process(const proto::LibvirtDomain& domain) {
 bool has_process(const proto::LibvirtDomain& domain) {
   try {
     return find_process(domain).is_alive();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.kind() != Error::kNotFound) throw;
     return false;
   }
 }

@@ -1,5 +1,6 @@
 // Reads the files that libvirt keeps about its active domains. A call to libvirtd may wait for the
 // domain's job, or for a QEMU that is being saved; these ask no libvirtd. Any thread may call.
+// They throw Error if a file is there but cannot be read.
 #pragma once
 
 #include <pugixml.hpp>
@@ -12,6 +13,8 @@ namespace gangway::libvirt {
 inline constexpr char kStateDirectory[] = "/run/libvirt/qemu";
 inline constexpr char kDefinitions[] = "/etc/libvirt/qemu";
 inline constexpr char kMoveFiles[] = "/etc/libvirt/gangway/moves";  // DomainHost::moves_dir()
+
+pugi::xml_document read_xml_or_absent(const Path& file);  // empty if there is none
 
 // The <domstatus> of the domain of that name, which has its live <domain>. Empty if it has no QEMU.
 pugi::xml_document read_status(const std::string& name);

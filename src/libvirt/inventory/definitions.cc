@@ -2,8 +2,8 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <sys/stat.h>
 
+#include "base/absent.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/inventory/checkpoints.h"
@@ -49,9 +49,9 @@ void sync_definitions() {
 
 // libvirt writes a new file each time, which also changes the file's directory.
 uint64_t stamp_of_file(const Path& file) {
-  struct stat status{};
-  if (::lstat(file.c_str(), &status) != 0) return 0;
-  return status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec + status.st_ino;
+  const auto found = stat_or_absent(file, AT_SYMLINK_NOFOLLOW);
+  if (!found) return 0;
+  return found->st_mtim.tv_sec * uint64_t{1'000'000'000} + found->st_mtim.tv_nsec + found->st_ino;
 }
 
 guest::DomainHost::Stamp stamp_of(const std::string& name) {

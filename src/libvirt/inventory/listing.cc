@@ -122,12 +122,15 @@ std::vector<DomainHost::Listed> list(virConnectPtr connection) {
     DomainState state;
     check(virTypedParamsGetInt(record->params, record->nparams, "state.state", &state.state));
     check(virTypedParamsGetInt(record->params, record->nparams, "state.reason", &state.reason));
+    Motion motion = state.state == VIR_DOMAIN_RUNNING ? Motion::kRuns : Motion::kPausedOtherwise;
     try {
-      listed.push_back(
-          {uuid_of(record->dom), virDomainGetName(record->dom), motion_in(state, record->dom)});
+      motion = motion_in(state, record->dom);
     } catch (const Error& error) {
-      if (error.kind() != Error::kNotFound) throw;  // or else it has just gone
+      if (error.kind() == Error::kNotFound) continue;  // it has just gone
+      // A status file that cannot be read must not hide the other domains. describe() tells of it.
+      if (error.kind() != Error::kUnknown || virConnectIsAlive(connection) != 1) throw;
     }
+    listed.push_back({uuid_of(record->dom), virDomainGetName(record->dom), motion});
   }
   return listed;
 }

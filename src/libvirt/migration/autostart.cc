@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/absent.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
+#include "libvirt/storage/identity.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -57,13 +59,15 @@ std::string uuid_if_placeholder(const Path& definition) {
 }  // namespace
 
 bool is_autostart_parked(const std::string& name) {
-  std::error_code none;
-  return fs::read_symlink(link_of(name), none).parent_path() == kDefinitionsInThisBoot;
+  std::error_code error;
+  const Path target = fs::read_symlink(link_of(name), error);
+  if (error && error != std::errc::invalid_argument) require_absent(error.value(), link_of(name));
+  return target.parent_path() == kDefinitionsInThisBoot;
 }
 
 void park_autostart(const std::string& name) {
-  std::error_code none;
-  if (!fs::equivalent(link_of(name), Path(kDefinitions) / (name + ".xml"), none)) return;
+  const auto linked = file_id(link_of(name));
+  if (!linked || linked != file_id(Path(kDefinitions) / (name + ".xml"))) return;
   if (::symlink(kDefinitions, kDefinitionsInThisBoot) != 0 && errno != EEXIST)
     throw system_error(fmt::format("making {}", kDefinitionsInThisBoot));
   point_link_into(kDefinitionsInThisBoot, name);

@@ -23,6 +23,13 @@ void IdleJob::keep(Time from) {
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
+// In doubt, take_job() asks libvirtd.
+static bool may_lack_its_job(const std::string& name) try {
+  return is_paused_without_job(name);
+} catch (const Error&) {
+  return true;
+}
+
 void IdleJob::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Duration interval = kLookInterval;
@@ -31,7 +38,7 @@ void IdleJob::run(const std::stop_token& stop) {
     const Time look = std::min(due, now() + interval);
     if (changed_.wait_until(lock, stop, look, [&] { return next_look_ != due; })) continue;
     if (stop.stop_requested()) return;
-    const bool is_open = is_paused_without_job(name_);
+    const bool is_open = may_lack_its_job(name_);
     interval = is_open ? std::min(2 * interval, kAskInterval) : kLookInterval;  // Begin may fail
     if (!is_open && now() < due) continue;
     take_job();

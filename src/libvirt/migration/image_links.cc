@@ -6,13 +6,13 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <iomanip>
 #include <ranges>
 #include <set>
 #include <sstream>
 #include <thread>
 
+#include "base/absent.h"
 #include "disks/custody.h"
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
@@ -41,6 +41,8 @@ struct Image {
   Path aside() const {
     return Path(path).replace_filename(Path(link).filename().native() + "-replacement");
   }
+  // Where it can get no link, this empty file shows a destination that it has the same storage.
+  std::string witness() const { return link + "-witness"; }
   std::unique_ptr<AsOwner> act_as_owner() const {
     return is_squashed ? std::make_unique<AsOwner>(user, group) : nullptr;
   }
@@ -108,9 +110,9 @@ std::optional<std::map<std::string, unsigned>> indexes_in(const std::string& nam
 
 // Or it would be taken for one that has replaced the image in this attempt, and get its path.
 void rename_old_aside(const Image& image) {
-  struct stat status{};
-  if (::lstat(image.aside().c_str(), &status) != 0) return;
-  const std::string name = fmt::format("{}-{}", image.aside().string(), status.st_ino);
+  const auto status = stat_if_visible(image.aside(), AT_SYMLINK_NOFOLLOW);
+  if (!status) return;
+  const std::string name = fmt::format("{}-{}", image.aside().string(), status->st_ino);
   if (::rename(image.aside().c_str(), name.c_str()) != 0)
     throw system_error("renaming " + image.aside().string());
 }
@@ -133,7 +135,7 @@ Image image_at(const Path& path, const struct stat& status, const std::string& u
 
 std::vector<Image> read_images(const Path& list) {
   std::vector<Image> images;
-  std::ifstream lines(list);
+  std::istringstream lines(read_or_absent(list).value_or(""));
   for (Image each; lines >> each.id.first >> each.id.second >> each.owns_link >> each.is_squashed >>
                    each.user >> each.group >> std::quoted(each.path) >> std::quoted(each.link) >>
                    each.index;) {
@@ -206,7 +208,7 @@ struct ImageLinks::State {
   }
 
   // It does nothing if QEMU will not open the path again, or already writes to the other file.
-  bool put_in_place(const Image& image) {
+  bool put_in_place(const Image& image) try {
     auto owner = image.act_as_owner();
     if (!has_lost_its_path(image)) return true;
     if (const auto hidden = disks::find_hidden(image.path, image.id.second)) {
@@ -227,6 +229,9 @@ struct ImageLinks::State {
     // The path may have been a symbolic link into another file system.
     return ::link(image.link.c_str(), image.path.c_str()) == 0 ||
            ::symlink(image.link.c_str(), image.path.c_str()) == 0;
+  } catch (const Error& error) {
+    spdlog::error("putting an image back at its path: {}: uuid={}", error.what(), uuid);
+    return false;
   }
 
   // A source puts an image back only for a guest that stays. Its QEMU may have been ending then.
@@ -240,6 +245,7 @@ struct ImageLinks::State {
   // Returns false if QEMU writes to another file in its place.
   bool settle(const Image& image, bool is_guest_here) {
     auto owner = image.act_as_owner();
+    if (is_guest_here || image.owns_link) ::unlink(image.witness().c_str());
     const bool is_in_place = !has_lost_its_path(image);
     const bool is_aside = has_aside(image), is_linked = has_link(image);
     if (!is_aside && (is_in_place || disks::find_hidden(image.path, image.id.second))) {
@@ -295,7 +301,9 @@ std::vector<uint64_t> ImageLinks::list(const std::vector<OpenDisk>& disks, uint6
       if (!disk.facts.written() || disk.path.empty()) continue;
       File file = File::open(disk.descriptor, O_PATH);
       struct stat status{};
-      if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
+      if (::fstat(file.descriptor(), &status) != 0)
+        throw system_error("looking at " + disk.path.string());
+      if (!S_ISREG(status.st_mode)) continue;
       const bool is_squashed = ::access(disk.descriptor.c_str(), W_OK) != 0;
       Image& image = images.emplace_back(image_at(disk.path, status, state.uuid, is_squashed));
       image.link += fmt::format("-{:016x}", tag);
@@ -312,11 +320,11 @@ std::vector<uint64_t> ImageLinks::list(const std::vector<OpenDisk>& disks, uint6
       // Not from its descriptor, which is of a mount in QEMU's own namespace.
       const bool is_made = ::linkat(AT_FDCWD, image.path.c_str(), AT_FDCWD, image.link.c_str(),
                                     AT_SYMLINK_FOLLOW) == 0;
-      if (has_link(image)) {
+      const bool is_linked = has_link(image);
+      if (is_made && !is_linked) ::unlink(image.link.c_str());
+      if (is_linked ||
+          (!is_made && File(::open(image.witness().c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600))))
         linked->push_back(image.id.second);
-      } else if (is_made) {
-        ::unlink(image.link.c_str());
-      }
     }
     return true;
   });
@@ -331,7 +339,10 @@ void ImageLinks::check_seen(const std::set<uint64_t>& linked) const {
     for (const Image& image : state.read()) {
       if (!linked.contains(image.id.second) || is_on_local_storage(image.path)) continue;
       const auto owner = image.act_as_owner();
-      if (has_link(image) || disks::find_hidden(image.path, image.id.second)) continue;
+      if (has_link(image) || disks::find_hidden(image.path, image.id.second) ||
+          stat_if_visible(image.witness(), AT_SYMLINK_NOFOLLOW)) {
+        continue;
+      }
       throw Error(Error::kNoRoom,
                   "the destination would give it another disk: its {:.200} lacks the link that the "
                   "source has just made, so it may be on a mirror of the source's storage",
@@ -343,18 +354,21 @@ void ImageLinks::check_seen(const std::set<uint64_t>& linked) const {
 }
 
 // Storage that does not answer keeps QEMU from opening anything too.
-bool ImageLinks::put_back() const {
-  if (::access(state_->list.c_str(), F_OK) != 0) return true;
+bool ImageLinks::put_back() const try {
+  if (!stat_or_absent(state_->list)) return true;
   return run([](State& state) {
            bool are_back = true;
            for (const Image& image : state.read()) are_back &= state.put_in_place(image);
            return are_back;
          })
       .value_or(true);
+} catch (const Error& error) {
+  spdlog::warn("reading the list of its images: {}: uuid={}", error.what(), state_->uuid);
+  return true;  // settle() finds out if QEMU gets another file
 }
 
-bool ImageLinks::settle(bool is_guest_here) const {
-  if (::access(state_->list.c_str(), F_OK) != 0) return true;
+bool ImageLinks::settle(bool is_guest_here) const try {
+  if (!stat_or_absent(state_->list)) return true;
   return run([images = state_->read(), is_guest_here](State& state) {
            bool are_own = true;
            for (const Image& image : images) are_own &= state.settle(image, is_guest_here);
@@ -364,6 +378,9 @@ bool ImageLinks::settle(bool is_guest_here) const {
            return are_own;
          })
       .value_or(true);
+} catch (const Error& error) {
+  spdlog::warn("{}; the links to its images stay: uuid={}", error.what(), state_->uuid);
+  return true;
 }
 
 // The work has a thread of its own, since storage that hangs would never let it go.

@@ -25,7 +25,8 @@ class ImageLinks {
 
   // One of these comes first. The source makes the links, and the destination only uses them. Their
   // names have `tag`, which is another for each move, so a host that tidies up late removes no link
-  // of a later move. keep() returns the inodes of the images that have got one.
+  // of a later move. keep() returns the inodes of the images that have got one, or an empty file
+  // in its place.
   std::vector<uint64_t> keep(const std::vector<OpenDisk>& disks, uint64_t tag) const {
     return list(disks, tag, true);
   }

@@ -29,11 +29,14 @@ bool overwrite(const Path& path, std::string_view content) {
   const File found = File::open(path, O_PATH);
   const Path pinned = fmt::format("/proc/self/fd/{}", found.descriptor());
   if (fs::read_symlink(pinned) != path || !fs::is_regular_file(pinned)) return false;
-  if (read_file(pinned) != content) {
-    File::open(pinned, O_WRONLY).write(as_bytes(content));  // in place, since QEMU has it open
+  // After a failed sync, only the cache may have that content. A file server's client drops it.
+  const bool writes = is_on_local_storage(pinned) || read_file(pinned) != content;
+  const File file = File::open(pinned, writes ? O_WRONLY : O_RDONLY);
+  if (writes) {
+    file.write(as_bytes(content));  // in place, since QEMU has it open
     fs::resize_file(pinned, content.size());
   }
-  File::open(pinned, O_RDONLY).sync();
+  file.sync();
   sync_directory(path.parent_path());
   return true;
 }

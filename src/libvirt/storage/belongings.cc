@@ -4,7 +4,6 @@
 #include <set>
 
 #include "libvirt/connection/status.h"
-#include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/qcow2.h"
@@ -23,9 +22,8 @@ std::string volume_of(pugi::xml_node layer) {
 void add_layers(virConnectPtr connection, pugi::xml_node disk, std::vector<Belonging>& all) {
   Belonging::Kind kind = disk.child("readonly") ? Belonging::kMedium : Belonging::kDisk;
   const bool is_optional = !!disk.select_node(kIsOptional);
-  const auto add = [&](const Path& image, bool is_qcow2) {
-    const Path data = is_qcow2 ? header_of(image).value_or(Qcow2Header()).data_file : Path();
-    for (const Path& path : {image, data}) {
+  const auto add = [&](const ChainLink& image) {
+    for (const Path& path : {image.file, image.data_file}) {
       if (path.is_absolute()) all.push_back({kind, path, is_optional});
     }
     kind = Belonging::kBase;
@@ -40,9 +38,11 @@ void add_layers(virConnectPtr connection, pugi::xml_node disk, std::vector<Belon
     if (!is_qcow2 && format != "raw")
       throw Error(Error::kInvalid, "a disk has the format {}", format);
     const size_t first = all.size();
-    const bool follows_header = is_qcow2 && !layer.child("backingStore");
-    for (const Path& each : follows_header ? chain_of(image) : std::vector{image})
-      add(each, is_qcow2);
+    if (is_qcow2 && !layer.child("backingStore")) {
+      std::ranges::for_each(links_of_chain(image), add);
+    } else {
+      add({image, is_qcow2 ? header_of(image).value_or(Qcow2Header()).data_file : Path()});
+    }
     all[first].volume = volume_of(layer);
     // A copy in another directory may lead to other files than these, so it counts as written.
     if (!all[first].volume.empty() && all.size() > first + 1) all[first].kind = Belonging::kDisk;
@@ -95,11 +95,11 @@ Path file_named(virConnectPtr connection, const std::string& name) try {
 }
 
 pugi::xml_document versions_of(const DomainHandle& domain) {
-  pugi::xml_document versions = xml_without_waiting(domain), next;
+  pugi::xml_document versions = xml_without_waiting(domain);
   const Path file = Path(kDefinitions) / fmt::format("{}.xml", virDomainGetName(domain.get()));
-  if (versions.child("domain").attribute("id") && next.load_file(file.c_str()))
-    versions.append_copy(next.child("domain"));
-  return sealed(std::move(versions));
+  if (versions.child("domain").attribute("id"))
+    versions.append_copy(read_xml_or_absent(file).child("domain"));
+  return versions;
 }
 
 }  // namespace gangway::libvirt

@@ -3,13 +3,16 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <libvirt/virterror.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
 #include <set>
 #include <sstream>
 
+#include "base/absent.h"
 #include "base/error.h"
 #include "guest/process/procfs.h"
 #include "libvirt/connection/lookup.h"
@@ -74,9 +77,11 @@ std::optional<std::string> shared_file_system(const Path& path, const struct sta
   static const std::set<std::string> kOnSharedDisk{"gfs2", "ocfs2"};
   const std::vector<Mount> mounts = mounts_of(status.st_dev);
   if (mounts.empty()) return std::nullopt;
-  struct statvfs whole{};
-  if (kOnSharedDisk.contains(mounts[0].type) && ::statvfs(path.c_str(), &whole) == 0)
+  if (kOnSharedDisk.contains(mounts[0].type)) {
+    struct statvfs whole{};
+    if (::statvfs(path.c_str(), &whole) != 0) throw system_error("looking at " + path.string());
     return std::to_string(whole.f_fsid);
+  }
   if (!kServed.contains(mounts[0].type)) return std::nullopt;
   const Path folder = real_folder(path, status);
   const Mount* own = nullptr;
@@ -145,8 +150,9 @@ void refresh_names(const Path& path) {
 }
 
 std::optional<std::string> storage_identity(const Path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  const auto found = stat_if_visible(path);
+  if (!found) return std::nullopt;
+  const struct stat& status = *found;
   const bool is_device = S_ISBLK(status.st_mode);
   const uint64_t inode = is_device ? 0 : status.st_ino;
   const auto shared = is_device
@@ -160,9 +166,9 @@ std::optional<std::string> storage_identity(const Path& path) {
 }
 
 std::optional<FileId> file_id(const Path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
-  return S_ISBLK(status.st_mode) ? FileId(status.st_rdev, 0) : FileId(status.st_dev, status.st_ino);
+  const auto found = stat_if_visible(path);
+  if (!found) return std::nullopt;
+  return S_ISBLK(found->st_mode) ? FileId(found->st_rdev, 0) : FileId(found->st_dev, found->st_ino);
 }
 
 std::string name_of_volume(pugi::xml_node source) {
@@ -237,6 +243,23 @@ bool is_local_storage(std::string_view identity) { return identity.starts_with(k
 
 bool is_on_local_storage(const Path& path) {
   return is_local_storage(storage_identity(path).value_or(""));
+}
+
+bool is_on_own_disk(const Path& path) {
+  constexpr uint32_t kZfs = 0x2fc12fc1, kBcachefs = 0xca451a4e, kJfs = 0x3153464a;
+  static const std::set<uint32_t> kLocal{EXT4_SUPER_MAGIC,
+                                         XFS_SUPER_MAGIC,
+                                         BTRFS_SUPER_MAGIC,
+                                         F2FS_SUPER_MAGIC,
+                                         TMPFS_MAGIC,
+                                         OVERLAYFS_SUPER_MAGIC,
+                                         kZfs,
+                                         kBcachefs,
+                                         kJfs};
+  struct statfs system{};
+  if (::statfs(path.c_str(), &system) == 0) return kLocal.contains(system.f_type);
+  if (errno != EACCES) require_absent(errno, path);
+  return false;
 }
 
 }  // namespace gangway::libvirt

@@ -1,4 +1,5 @@
-// Tells whether two hosts that have the same path have the same storage there. The calls block.
+// Tells whether two hosts that have the same path have the same storage there. The calls block, and
+// throw Error if a look fails. A path where root may not look counts as missing.
 #pragma once
 
 #include <optional>
@@ -23,6 +24,9 @@ std::optional<std::string> identifier_of_device(const Path& sysfs);
 // Whether no other machine can have that identity.
 bool is_local_storage(std::string_view identity);
 bool is_on_local_storage(const Path& path);  // false if there is no such path
+// Whether its file system is of a type that only one host can mount. One that Gangway does not know
+// has a local identity, but may well be shared.
+bool is_on_own_disk(const Path& path);
 
 // A file or a block device of this host, by whatever path it is reached. Nothing if there is none.
 using FileId = std::pair<dev_t, ino_t>;

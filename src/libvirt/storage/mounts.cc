@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/guarded_file.h"
 #include "libvirt/storage/detached.h"
 
 namespace gangway::libvirt {
@@ -46,7 +47,19 @@ Path Mounts::point_above(const Path& path) const {
   return {};
 }
 
-std::optional<FileId> Mounts::file_id_beside(const Path& path, dev_t other) const {
+// The files of btrfs have other numbers than its mounts. Like those of the network, they have no
+// major one.
+std::optional<FileId> Mounts::file_id_beside(const Path& path, dev_t other) const try {
+  return file_id_in_time(path, other);
+} catch (const Error&) {
+  const auto found = mounts_.find(point_above(resolve_guarded(path)));
+  if (found == mounts_.end()) throw;
+  const auto [device, is_on_network] = found->second;
+  if (device == other || (major(device) == 0 && major(other) == 0 && !is_on_network)) throw;
+  return std::nullopt;
+}
+
+std::optional<FileId> Mounts::file_id_in_time(const Path& path, dev_t other) const {
   const auto found = mounts_.find(point_above(path));
   if (found == mounts_.end() || !found->second.may_hang || found->second.device == other)
     return file_id(path);

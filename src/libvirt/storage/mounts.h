@@ -16,9 +16,12 @@ class Mounts {
 
   // As file_id(), for a file that is to be compared with one on the device `other`. It waits only a
   // moment for a network mount of another device: if that hangs, it has not given that other file.
+  // Nor has any mount of another device that fails.
   std::optional<FileId> file_id_beside(const Path& path, dev_t other) const;
 
  private:
+  std::optional<FileId> file_id_in_time(const Path& path, dev_t other) const;
+
   struct Mount {
     dev_t device = 0;
     bool may_hang = false;

@@ -184,7 +184,8 @@ void check_not_exchanged(const std::vector<OpenDisk>& disks, const guest::Proces
   for (const OpenDisk& disk : disks) {
     if (!disk.path.empty()) paths.insert(disk.path);
   }
-  for (const auto& [path, descriptor] : find_opened_as(qemu, paths)) {
+  const std::multimap<Path, Path> records = find_opened_as(qemu, paths);
+  for (const auto& [path, descriptor] : records) {
     const OpenDisk& disk = *std::ranges::find(disks, path, &OpenDisk::path);
     const auto opened = file_id(descriptor);
     if (!opened || opened == file_id(disk.descriptor)) continue;
@@ -193,6 +194,15 @@ void check_not_exchanged(const std::vector<OpenDisk>& disks, const guest::Proces
                 "their old names back",
                 path.string(), disk.facts.name());
   }
+  // An exchange takes two. QEMU has a data file's name from a header, and may spell it otherwise.
+  for (const OpenDisk& disk : disks) {
+    if (disk.is_data_file || records.contains(disk.path)) paths.erase(disk.path);
+  }
+  if (paths.size() < 2) return;
+  throw Error(Error::kConflict,
+              "its QEMU does not show which file it has opened as {:.200}, so its images may have "
+              "exchanged their names; see docs/versions.md for the QEMUs that were tried",
+              paths.begin()->string());
 }
 
 std::string with_chains(std::string_view offered_xml, std::string_view live_xml) {

@@ -38,7 +38,8 @@ std::map<Path, bool> find_data_files(virConnectPtr connection, pugi::xml_node do
 std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node domain,
                                       const guest::Process& qemu);
 // Throws Error::kConflict if a path has come to lead to the file of another of these disks, as when
-// two images have exchanged their names. It reads QEMU's heap, which is too slow for a pause.
+// two images have exchanged their names, or if it cannot tell. It reads QEMU's heap, which is too
+// slow for a pause.
 void check_not_exchanged(const std::vector<OpenDisk>& disks, const guest::Process& qemu);
 
 // An offered XML leaves out the backing files that libvirt has found by itself. This copies them

@@ -7,11 +7,11 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <fstream>
 #include <iomanip>
 #include <sstream>
 #include <thread>
 
+#include "base/absent.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -54,8 +54,9 @@ std::vector<OwnedFile> files_at_risk(virConnectPtr connection, pugi::xml_node do
   if (domain.select_node("seclabel[@model='dac'][@relabel='no' or @type='none']")) return files;
   for (const pugi::xpath_node& found : domain.select_nodes(which)) {
     OwnedFile file{.path = path_of(connection, found.node())};
-    if (!file.path.is_absolute() || ::stat(file.path.c_str(), &file.status) != 0) continue;
-    if (!S_ISREG(file.status.st_mode) || file.status.st_uid == 0) continue;
+    const auto status = file.path.is_absolute() ? stat_if_visible(file.path) : std::nullopt;
+    if (!status || !S_ISREG(status->st_mode) || status->st_uid == 0) continue;
+    file.status = *status;
     const bool is_nvram = !!found.node().select_node("ancestor-or-self::nvram");
     if (is_nvram && is_on_local_storage(file.path)) continue;
     files.push_back(std::move(file));
@@ -211,7 +212,7 @@ bool OwnerLock::has_files() const {
 
 std::vector<Path> OwnerLock::paths() const {
   std::vector<Path> paths;
-  std::ifstream lines(list_);
+  std::istringstream lines(read_or_absent(list_).value_or(""));
   for (std::string skipped, path;
        lines >> skipped >> skipped >> skipped >> skipped >> std::quoted(path);) {
     paths.emplace_back(path);

@@ -3,6 +3,7 @@
 #include <endian.h>
 #include <fcntl.h>
 
+#include "base/absent.h"
 #include "base/error.h"
 #include "base/units.h"
 #include "libvirt/storage/as_owner.h"
@@ -14,10 +15,18 @@ std::string read_start(const Path& image) {
   constexpr size_t kMaxHeaderBytes = 64 * kKiB;
   const File found = File::open(image, O_PATH);
   const Path same = fmt::format("/proc/self/fd/{}", found.descriptor());
-  File file(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (struct stat status{}; !file && ::fstat(found.descriptor(), &status) == 0) {
+  File file(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), image);
+  const auto require_open_or_denied = [&] {
+    if (!file && errno != EACCES && errno != EPERM) throw system_error("opening " + image.string());
+  };
+  require_open_or_denied();
+  if (!file) {
+    struct stat status{};
+    if (::fstat(found.descriptor(), &status) != 0)
+      throw system_error("looking at " + image.string());
     const AsOwner owner(status.st_uid, status.st_gid);
-    file = File(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    file = File(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), image);
+    require_open_or_denied();
   }
   if (!file) {
     throw Error(Error::kConflict,
@@ -66,22 +75,40 @@ std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
 
 // Anybody may have written a header, and to read a pipe or a file of /proc is to wait for ever.
 std::optional<Qcow2Header> header_of(const Path& file) try {
+  const auto found = stat_if_visible(file);
   const bool is_image =
-      std::filesystem::is_block_file(file) || std::filesystem::file_size(file) > 0;
+      found && (S_ISBLK(found->st_mode) || (S_ISREG(found->st_mode) && found->st_size > 0));
   return is_image ? read_qcow2_header(file) : std::nullopt;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
+} catch (const Error& error) {
+  if (error.kind() == Error::kNotFound || error.kind() == Error::kConflict) return std::nullopt;
+  throw Error(Error::kUnknown, "{}", error.what());
+}
+
+// A guest can write what looks like a header into a file that is declared raw.
+std::vector<ChainLink> links_of_chain(const Path& image) {
+  constexpr size_t kMaxDepth = 200;  // as in libvirt
+  std::vector<ChainLink> chain{{image}};
+  while (chain.size() < kMaxDepth) {
+    const auto header = header_of(chain.back().file);
+    if (!header) break;
+    if (header->hides_backing_name) {
+      throw Error(Error::kInvalid,
+                  "{:.200} names its backing file in an unusual place; `qemu-img rebase -u` writes "
+                  "that name again",
+                  chain.back().file.string());
+    }
+    chain.back().data_file = header->data_file;
+    if (header->backing_file.empty()) break;
+    chain.push_back({header->backing_file});
+    if (header->backing_format == "raw") break;
+  }
+  return chain;
 }
 
 std::vector<Path> chain_of(const Path& image) {
-  constexpr size_t kMaxDepth = 200;  // as in libvirt
-  std::vector<Path> chain{image};
-  while (chain.size() < kMaxDepth) {
-    const auto header = header_of(chain.back());
-    if (!header || header->backing_file.empty()) break;
-    chain.push_back(header->backing_file);
-  }
-  return chain;
+  std::vector<Path> files;
+  for (ChainLink& link : links_of_chain(image)) files.push_back(std::move(link.file));
+  return files;
 }
 
 bool has_other_header(const Path& image) {

@@ -21,8 +21,16 @@ struct Qcow2Header {
 
 // Nothing if the file is no such image. It blocks, and throws Error if it cannot read the file.
 std::optional<Qcow2Header> read_qcow2_header(const Path& image);
-std::optional<Qcow2Header> header_of(const Path& file);  // the same, but it throws nothing
-std::vector<Path> chain_of(const Path& image);           // it, and then its backing files
+// The same for a path that may lead to anything. Also nothing if no QEMU here could use the header.
+std::optional<Qcow2Header> header_of(const Path& file);
+
+struct ChainLink {
+  Path file;
+  Path data_file{};
+};
+// The qcow2 image, and then its backing files. It throws if it cannot follow them.
+std::vector<ChainLink> links_of_chain(const Path& image);
+std::vector<Path> chain_of(const Path& image);  // only their files
 // Whether it begins as an image in another of QEMU's formats does. It blocks and throws likewise.
 bool has_other_header(const Path& image);
 

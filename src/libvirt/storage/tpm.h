@@ -23,13 +23,14 @@ bool has_emulated_tpm(pugi::xml_node domain);
 // Whether `domain` has used a TPM of another version than `running` has. Each has its own state.
 bool has_state_of_other_version(pugi::xml_node domain, pugi::xml_node running);
 Path state_of_tpm(pugi::xml_node domain);  // a directory or a file, if it has a TPM
-void sync_tree(const Path& state);         // with the directory above it; swtpm may not
+// Writes its files to their disk again, and syncs them and the directory above; swtpm may not.
+void sync_tree(const Path& state);
 // The storage_identity() of its TPM's state on this host. Empty if there is none.
 std::string identity_of_tpm(pugi::xml_node domain);
 
 inline constexpr char kSharedTpm[] =
     "its TPM's state is on shared storage, where libvirt would delete it if the move were aborted; "
     "stop it, and start it on another host";
-std::string why_tpm_is_unmovable(pugi::xml_node domain);  // empty, or that
+std::string why_tpm_is_unmovable(pugi::xml_node domain);  // empty, or that, or that it may be so
 
 }  // namespace gangway::libvirt

@@ -315,6 +315,13 @@ TEST_F(Disks, ALoserTouchesOnlyWhatItsMoveHasHiddenAndOnlyOldCopiesExpire) {
   EXPECT_THAT(names(), ElementsAre(start + ".kept", start + ".moving", "db", "db.old"));
 }
 
+TEST_F(Disks, AHiddenOneIsFoundByItsOwnName) {
+  EXPECT_FALSE(find_even_if_hidden(scratch_ / "images/db"));
+  hide();
+  EXPECT_EQ(find_even_if_hidden(scratch_ / "images/db").size(), 4);
+  EXPECT_FALSE(find_even_if_hidden(scratch_ / "images/b"));
+}
+
 // A destination's copy, as it is when the new QEMU starts.
 class LentDisk : public Disks {
  protected:
@@ -356,6 +363,18 @@ TEST_F(LentDisk, AWholeOneEndsWithOneName) {
   EXPECT_EQ(count_own_names(place("db")), 1);
   custody().claim();
   EXPECT_THAT(names(), ElementsAre("db"));
+}
+
+TEST_F(LentDisk, OneThatItsOwnerHasDeletedOrReplacedDoesNotComeBack) {
+  custody().take_names_back();
+  custody().mark_whole(1);
+  custody().lend_names();
+  fs::rename(scratch_.write("images/new", "current"), images_ / "db");
+  EXPECT_THAT(custody().claim(), ElementsAre("/images/.gangway-0000000000000abc-0-db.kept"));
+  EXPECT_EQ(read_file(images_ / "db"), "current");
+  fs::remove(images_ / "db");
+  EXPECT_THAT(custody().claim(), IsEmpty());
+  EXPECT_THAT(names(), ElementsAre(testing::EndsWith(".kept")));
 }
 
 TEST_F(LentDisk, AFileThatHasTakenItsNameIsLeftAlone) {

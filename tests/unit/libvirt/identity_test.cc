@@ -6,8 +6,11 @@
 #include <fstream>
 #include <thread>
 
+#include "libvirt/checks/local_files.h"
+#include "libvirt/connection/xml.h"
 #include "libvirt/migration/image_links.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/tpm.h"
 #include "support/scratch.h"
 
 namespace gangway::libvirt {
@@ -60,6 +63,25 @@ TEST_F(StorageIdentity, GoesByTheFilesOwnMount) {
   });
 }
 
+// /proc stands for a type that Gangway does not know, such as most of FUSE's.
+TEST(UnknownFileSystem, IsNoPlaceForADiskOrATpm) {
+  const disks::Directories directories({"/proc"});
+  EXPECT_THAT(why_no_place(nullptr, "/proc/db", directories, ""),
+              testing::HasSubstr("may be shared"));
+  const pugi::xml_document xml = parse_xml(
+      "<domain><devices><tpm><backend type='emulator'><source path='/proc/sys'/></backend></tpm>"
+      "</devices></domain>");
+  EXPECT_THAT(why_tpm_is_unmovable(xml.first_child()), testing::HasSubstr("may be shared"));
+}
+
+// This process stands for a QEMU whose records Gangway does not know.
+TEST(OpenDisks, MayHaveBeenExchangedIfQemuDoesNotShowThem) {
+  const std::vector<OpenDisk> disks{{.path = "/images/a"}, {.path = "/images/b"}};
+  const guest::Process qemu = guest::Process::open(::getpid()).value();
+  EXPECT_THAT([&] { check_not_exchanged(disks, qemu); }, Fails(Error::kConflict, "does not show"));
+  check_not_exchanged({disks[0], disks[0]}, qemu);
+}
+
 TEST_F(StorageIdentity, OfAPlainMappingIsThatOfTheDiskBelow) {
   write("dm-0/dm/uuid", "CRYPT-PLAIN-scratch\n");
   write("dm-0/slaves/sda/size", "1\n");
@@ -71,6 +93,27 @@ TEST_F(StorageIdentity, OfAPlainMappingIsThatOfTheDiskBelow) {
   EXPECT_NE(identifier_of_device(at("dm-0")), first);
   write("dm-0/dm/uuid", "LVM-abc\n");
   EXPECT_EQ(identifier_of_device(at("dm-0")), "LVM-abc");
+}
+
+// The file's own mount keeps it from getting a link.
+TEST_F(StorageIdentity, IsProvedWithoutHardLinks) {
+  test([&] {
+    write("vms/disk", "data");
+    write("table", nfs("nas:/vms", "vms"));
+    ASSERT_EQ(::mount(at("vms/disk").c_str(), at("vms/disk").c_str(), "", MS_BIND, nullptr), 0);
+    OpenDisk disk{.path = at("vms/disk"), .descriptor = at("vms/disk")};
+    disk.facts.set_written(true);
+    for (const char* notes : {"source", "destination"}) fs::create_directory(at(notes));
+    const ImageLinks source(at("source"), {}, guest::Process(0, File()));
+    const ImageLinks destination(at("destination"), {}, guest::Process(0, File()));
+    destination.note({disk}, 7);
+    const std::vector<uint64_t> proved = source.keep({disk}, 7);
+    EXPECT_EQ(fs::hard_link_count(at("vms/disk")), 1);
+    EXPECT_NO_THROW(destination.check_seen({proved.begin(), proved.end()}));
+    source.settle();  // as on a mirror that was made before the move
+    EXPECT_THROW(destination.check_seen({proved.begin(), proved.end()}), Error);
+    ::umount2(at("vms/disk").c_str(), MNT_DETACH);
+  });
 }
 
 TEST_F(StorageIdentity, IsProvedByTheSourcesNewLink) {

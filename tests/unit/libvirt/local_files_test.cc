@@ -3,23 +3,13 @@
 
 #include "disks/custody.h"
 #include "libvirt/connection/xml.h"
+#include "support/qcow2_header.h"
 #include "support/scratch.h"
 
 namespace gangway::libvirt {
 namespace {
 
 constexpr uint64_t kMove = 7;
-
-// A qcow2 header of version 3, with one extension.
-std::string header(const std::string& backing, const std::string& format, uint32_t name_at = 512) {
-  std::string bytes(name_at + backing.size() + 1, '\0');
-  const auto put = [&](size_t at, uint32_t number) {
-    store_at(reinterpret_cast<uint8_t*>(&bytes[at]), htobe32(number));
-  };
-  put(0, 0x514649fb), put(4, 3), put(12, backing.empty() ? 0 : name_at), put(16, backing.size());
-  put(100, 104), put(104, format.empty() ? 0 : 0xe2792aca), put(108, format.size());
-  return bytes.replace(112, format.size(), format).replace(name_at, backing.size(), backing);
-}
 
 class Headers : public testing::Test {
  protected:
@@ -43,24 +33,26 @@ class Headers : public testing::Test {
 };
 
 TEST_F(Headers, MayLeadOnlyToFilesThatTheDomainMayRead) {
-  check(header("base", "qcow2"), header("", ""));
+  check(qcow2_header("base", "qcow2"), qcow2_header("", ""));
   const auto forbids = Fails(Error::kCorrupt, "does not let it read " + secret_);
-  EXPECT_THAT([&] { check(header(secret_, "raw"), ""); }, forbids);
-  EXPECT_THAT([&] { check(header("base", "qcow2"), header("./secret", "raw")); }, forbids);
+  EXPECT_THAT([&] { check(qcow2_header(secret_, "raw"), ""); }, forbids);
+  EXPECT_THAT([&] { check(qcow2_header("base", "qcow2"), qcow2_header("./secret", "raw")); },
+              forbids);
 }
 
 TEST_F(Headers, OfRawImagesAreNotRead) {
-  check(header(secret_, "raw"), "", "raw");
-  check(header("base", "raw"), header(secret_, "raw"));
+  check(qcow2_header(secret_, "raw"), "", "raw");
+  check(qcow2_header("base", "raw"), qcow2_header(secret_, "raw"));
 }
 
 TEST_F(Headers, MustLeaveNothingForQemuToFind) {
   const auto refuses = Fails(Error::kCorrupt, "is not a raw or a plain qcow2 image");
-  EXPECT_THAT([&] { check(header("base", ""), "KDMV"); }, refuses);
-  EXPECT_THAT([&] { check(header("base", "vmdk"), "anything"); }, refuses);
-  EXPECT_THAT([&] { check(header(secret_, "raw", kMiB), ""); }, refuses);
-  EXPECT_THAT([&] { check(header("json:{}", "raw"), ""); }, Fails(Error::kInvalid, "no file"));
-  std::string split = header("", "data");
+  EXPECT_THAT([&] { check(qcow2_header("base", ""), "KDMV"); }, refuses);
+  EXPECT_THAT([&] { check(qcow2_header("base", "vmdk"), "anything"); }, refuses);
+  EXPECT_THAT([&] { check(qcow2_header(secret_, "raw", kMiB), ""); }, refuses);
+  EXPECT_THAT([&] { check(qcow2_header("json:{}", "raw"), ""); },
+              Fails(Error::kInvalid, "no file"));
+  std::string split = qcow2_header("", "data");
   split[79] = 4;
   EXPECT_THAT([&] { check(split.replace(104, 4, "DATA"), ""); }, refuses);
 }

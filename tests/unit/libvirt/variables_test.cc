@@ -36,6 +36,16 @@ TEST_F(Variables, AreWrittenOnlyOnceTheLedgerHasDecided) {
   EXPECT_EQ(variables::read(xml("raw")), "new");
 }
 
+// After a failed sync, only the cache may have them.
+TEST_F(Variables, AreWrittenEvenIfTheFileSeemsToHaveThem) {
+  const auto long_ago = std::filesystem::last_write_time(file_) - 1h;
+  std::filesystem::last_write_time(file_, long_ago);
+  variables::expect(directory_, xml("raw"));
+  variables::receive(directory_, "old");
+  variables::install(directory_);
+  EXPECT_GT(std::filesystem::last_write_time(file_), long_ago);
+}
+
 TEST_F(Variables, AreNotWrittenThroughALinkThatWasMadeAfterTheCheck) {
   replace_unsynced_file(directory_ / "precious", "own");
   variables::expect(directory_, xml("raw"));

@@ -184,6 +184,8 @@ class DomainHost {
   virtual disks::Directories disk_directories() const { return {}; }  // it does not block
   // Completes "the host ...", or is empty if a missing file may be made there for that domain.
   virtual std::string why_no_place(const std::string& /*uuid*/, const Path&) { return ""; }
+  // Whether the domain has that file among its disks, as it runs or for its next boot.
+  virtual bool has_disk(const std::string& /*uuid*/, const Path&) { return true; }
   // These two ask no libvirtd.
   virtual std::string identity_of(const Path&) { return ""; }  // as storage_identity(), or empty
   struct Reading {                                             // see libvirt/storage/content.h

@@ -19,8 +19,10 @@ Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecor
       ledger::checked_request(guest, MoveId{move.move().id()},
                               can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
   const bool differs = can_check && !co_await matches_root(*paused, move);
-  if (differs && paused->vmm().departure().writes_after_saving()) {
-    // The tracking that could tell those harmless writes from others has ended with the daemon.
+  // The daemon's end has taken the tracking that could tell harmless writes from others, and the
+  // digests of local disks.
+  if (differs ? paused->vmm().departure().writes_after_saving()
+              : record.definition().libvirt().has_local_disks()) {
     change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
   } else if (differs) {
     spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",

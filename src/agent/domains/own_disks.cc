@@ -4,6 +4,7 @@
 
 #include "disks/custody.h"
 #include "disks/hints.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::agent {
 
@@ -17,6 +18,28 @@ Task<std::string> why_disks_are_missing(DomainParts& parts, MoveId move,
     return Custody(host.disk_directories(), move, domain).why_missing();
   });
   co_return reason.empty() ? "" : fmt::format("on {}, {}", parts.ledger.self().host, reason);
+}
+
+Task<std::string> doubt_about_own_disks(DomainParts& parts, MoveId move, proto::MoveFile file,
+                                        proto::Verdict verdict, bool is_returned) {
+  const std::string &self = parts.ledger.self().host, &name = file.guest().name();
+  if (is_returned) {
+    co_return fmt::format(
+        "its local disks were handed over to {1}, which has lost them or its definition; once it "
+        "has them again, run `gangway vm settle {0} --on {1}`, and otherwise `gangway vm settle "
+        "{0} --on {2} --accept-old-disks`",
+        name, file.destination(), self);
+  }
+  const auto other =
+      std::ranges::find_if(verdict.unsettled(), [&](auto& at) { return at != self; });
+  if (verdict.wait().cause() != proto::Verdict::Wait::DISKS || other == verdict.unsettled().end())
+    co_return "";
+  const std::string reason = co_await why_disks_are_missing(parts, move, file.guest().libvirt());
+  if (reason.empty()) co_return "";
+  co_return fmt::format(
+      "{0}. If it is lost, {2} may have a whole copy: run `gangway vm settle {1} --on {2} "
+      "--accept-old-disks`",
+      reason, name, *other);
 }
 
 Task<bool> are_disks_torn(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {
@@ -35,13 +58,29 @@ Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDoma
 Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain,
                    bool must_be_here) {
   if (!domain.has_local_disks()) co_return;
+  std::vector<Path> set_aside;
   const auto claim = [&](DomainHost& host) {
     const Custody custody(host.disk_directories(), move, domain);
-    custody.claim();
-    if (const std::string reason = custody.why_missing(); must_be_here && !reason.empty())
-      throw Error(Error::kConflict, "{}, or undefine the domain", reason);
+    set_aside = custody.claim();
+    return custody.why_missing();
   };
-  const auto error = co_await try_await(parts.libvirt.peek(claim));
+  // Its owner may have taken a disk from it since the move began, and deleted that.
+  const auto require_its_disks = [&](DomainHost& host) {
+    const auto counts = [&](const Path& path) { return host.has_disk(domain.uuid(), path); };
+    const std::string reason = Custody(host.disk_directories(), move, domain).why_missing(counts);
+    if (!reason.empty()) throw Error(Error::kConflict, "{}, or undefine the domain", reason);
+  };
+  std::string missing;
+  auto error = co_await try_await(parts.libvirt.peek(claim), missing);
+  for (const Path& path : set_aside) {
+    parts.notices.add(
+        ledger::guest_name(domain), "kept",
+        fmt::format("one of its disks was deleted or replaced as its move ended. That "
+                    "file is {}, and stays until you remove it",
+                    path.string()));
+  }
+  if (must_be_here && !missing.empty())
+    error = co_await try_await(parts.libvirt.run(require_its_disks));
   parts.inventory.set_doubt(move, error ? error->what() : "");
   if (error) throw Error(*error);
 }

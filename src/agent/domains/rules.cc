@@ -33,7 +33,9 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.word == kAwardDue) return kCarryOutAward;
   const bool is_down = facts.process == kNone;
   // The domain may have run at its destination, and have other disks by now than this definition.
-  if (is_down && is_returned(facts) && facts.has_disks_in_doubt) return kAwaitDisks;
+  // Or this host has lost its local disks, and the destination has them whole.
+  if (is_down && facts.is_source && !facts.is_awarded && facts.has_disks_in_doubt)
+    return kAwaitDisks;
   // It may have been put elsewhere meanwhile, and would start here now or at the next boot.
   const bool missed_autostart =
       is_down && facts.is_defined && facts.has_rebooted && facts.autostart != kOff;

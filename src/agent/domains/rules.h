@@ -34,7 +34,7 @@ struct MoveFacts {
   enum class Autostart { kOff, kParked, kOn };  // see DomainHost::park_autostart()
   Autostart autostart = Autostart::kOff;
   bool is_redefined = false;  // others have replaced the definition that the move brought here
-  bool has_disks_in_doubt = false;  // it counts only for a domain that was returned to its source
+  bool has_disks_in_doubt = false;  // it counts only at a source that has won
   bool is_awarded = false;          // from the ledger: `gangway vm settle` has named this host
   bool lacks_disks = false;         // local ones, at a destination whose arrival is awaited
 

@@ -99,20 +99,16 @@ Task<> Settler::gather_facts() {
                 : verdict.wait().cause() != Wait::NONE      ? Word::kWaiting
                                                             : Word::kUnasked;
   facts_.is_awarded = verdict.has_award();
-  // Without a definition here, the destination has the only one.
-  if (is_returned(facts_) && facts_.process == Process::kNone &&
-      (facts_.is_defined || !domain_.is_transient())) {
-    if (domain_.has_local_disks()) {
-      doubt_ = fmt::format(
-          "its local disks were handed over to {1}, which has lost them or its definition; once it "
-          "has them again, run `gangway vm settle {0} --on {1}`, and otherwise `gangway vm settle "
-          "{0} --on {2} --accept-old-disks`",
-          name_, file_.destination(), self.host);
-    } else {
-      doubt_ = co_await doubt_about_disks(parts_, file_.guest());
-    }
-    facts_.has_disks_in_doubt = !doubt_.empty();
+  const bool has_won = facts_.verdict == Verdict::kWon || facts_.verdict == Verdict::kWonShutOff;
+  if (!facts_.is_source || !has_won || facts_.is_awarded || facts_.process != Process::kNone)
+    co_return;
+  if (domain_.has_local_disks()) {
+    doubt_ = co_await doubt_about_own_disks(parts_, move_, file_, verdict, is_returned(facts_));
+  } else if (is_returned(facts_) && (facts_.is_defined || !domain_.is_transient())) {
+    // Without a definition here, the destination has the only one.
+    doubt_ = co_await doubt_about_disks(parts_, file_.guest());
   }
+  facts_.has_disks_in_doubt = !doubt_.empty();
 }
 
 // `virsh undefine` waits for an incoming migration, and takes effect as the guest resumes.

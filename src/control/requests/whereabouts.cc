@@ -2,6 +2,7 @@
 
 #include "control/coordinator/reconciler.h"
 #include "ledger/rules/domains.h"
+#include "proto/definitions.pb.h"
 
 namespace gangway::control {
 namespace {
@@ -37,6 +38,28 @@ Task<std::string> host_after(ClusterView& cluster, proto::Verdict last, std::str
   co_return "";
 }
 
+// For a domain that is shut off there. One that lacks a file has an obstacle, and lists no disks.
+Task<> require_disks(ClusterView& cluster, std::string host, std::string uuid) {
+  constexpr Duration kTimeout = 20s;
+  if (!cluster.racks.live(host)) throw Error(Error::kDenied, "{} does not answer", host);
+  proto::DescribeShutOff request;
+  request.set_uuid(uuid);
+  const auto connection =
+      co_await cluster.network.shared(host, cluster.ledger.hosts.find(host)->address());
+  const auto found = co_await connection->call<proto::GuestDefinition>(request, kTimeout);
+  if (found.libvirt().has_local_disks() || found.libvirt().obstacle().empty()) co_return;
+  throw Error(Error::kDenied, "its domain may lack its disks on {}: {}", host,
+              found.libvirt().obstacle());
+}
+
+// For a domain that no host has. One that has rebooted may have come back with an empty disk.
+bool was_deleted(const ClusterView& cluster, const std::string& uuid) {
+  const proto::MoveRecord* last = cluster.ledger.last_move_of(uuid);
+  if (last == nullptr || !cluster.racks.live(last->domain().keeper())) return false;
+  const proto::HostRecord* keeper = cluster.ledger.hosts.find(last->domain().keeper());
+  return keeper != nullptr && keeper->boot_id() == last->domain().boot_id();
+}
+
 }  // namespace
 
 Task<proto::DomainLocation> locate_domain(Coordinator& coordinator, uint64_t move,
@@ -67,8 +90,16 @@ Task<proto::Done> check_old_copy(Coordinator& coordinator, std::string uuid, std
     if (runs.value_or(false)) co_return proto::Done();
     if (!runs) silent = host;
   }
-  if (silent.empty()) co_return proto::Done();
-  throw Error(Error::kDenied, "its domain may be on {:.100}, which does not answer", silent);
+  if (!silent.empty())
+    throw Error(Error::kDenied, "its domain may be on {:.100}, which does not answer", silent);
+  const Names owners = cluster.inventory.owners_of(uuid);
+  for (const std::string& host : owners) co_await require_disks(cluster, host, uuid);
+  if (!owners.empty() || was_deleted(cluster, uuid)) co_return proto::Done();
+  throw Error(
+      Error::kDenied,
+      "no host has its domain, and {:.100} may have lost it; if it was deleted, remove this "
+      "copy yourself",
+      new_host);
 }
 
 }  // namespace gangway::control

@@ -39,11 +39,16 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
 }
 
 // A source that learns that it has won may remove its move file at any moment. After a
-// return it must first say so, since the destination may have a later definition.
-DomainAnswer show_verdict(Effect effect, MoveRecord move, const std::string& host) {
+// return it must first say so, since the destination may have a later definition. So too
+// after a reboot, since it may have come back without its local disks.
+DomainAnswer show_verdict(Effect effect, MoveRecord move, const RequestContext& in) {
+  const std::string& host = in.caller;
   if (host == move.source() && move.domain().source_is_fenced()) {
     move.mutable_domain()->clear_source_is_fenced();
-    if (is_returned(move)) move.mutable_domain()->mutable_wait()->set_cause(Wait::DISKS);
+    const bool may_lack_disks =
+        move.domain().disks_host() == host && move.domain().boot_id() != in.caller_boot_id;
+    if (is_returned(move) || may_lack_disks)
+      move.mutable_domain()->mutable_wait()->set_cause(Wait::DISKS);
     effect.move = move;
   }
   return {std::move(effect), record_for(host, move)};
@@ -55,7 +60,8 @@ bool is_outdated(const Wait& wait, const proto::Verdict& verdict) {
          wait.boot_id() == verdict.cleared_boot_id();
 }
 
-DomainAnswer hear_keeper(MoveRecord move, const ChangeGuest::Confirm& said) {
+DomainAnswer hear_keeper(MoveRecord move, const ChangeGuest::Confirm& said,
+                         const RequestContext& in) {
   proto::Verdict& verdict = *move.mutable_domain();
   if (said.wait().ByteSizeLong() > kMaxWaitBytes) throw Error(Error::kInvalid, "no such boot");
   Effect effect;
@@ -66,7 +72,7 @@ DomainAnswer hear_keeper(MoveRecord move, const ChangeGuest::Confirm& said) {
     *verdict.mutable_wait() = said.wait();
     effect.move = move;
   }
-  return show_verdict(std::move(effect), move, verdict.keeper());
+  return show_verdict(std::move(effect), move, in);
 }
 
 DomainAnswer change_move(GuestRecord guest, const ChangeGuest& change, const RequestContext& in) {
@@ -76,7 +82,7 @@ DomainAnswer change_move(GuestRecord guest, const ChangeGuest& change, const Req
     return {{.guest = guest}, guest};
   }
   const Effect effect = with_verdict(apply(guest, change, in));
-  if (effect.remove) return show_verdict(effect, *effect.move, in.caller);
+  if (effect.remove) return show_verdict(effect, *effect.move, in);
   return {effect, effect.guest.value_or(guest)};
 }
 
@@ -173,8 +179,8 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
   if (decided != nullptr && decided->has_domain()) {
     if (change.has_settled()) return settle(*decided, in.caller);
     if (in.caller == decided->domain().keeper() && has(decided->domain().unsettled(), in.caller))
-      return hear_keeper(*decided, change.confirm());
-    return show_verdict({}, *decided, in.caller);
+      return hear_keeper(*decided, change.confirm(), in);
+    return show_verdict({}, *decided, in);
   }
   const bool is_domain = guest != nullptr && guest->definition().has_libvirt();
   if (!is_domain && !change.open().has_definition()) return std::nullopt;
@@ -246,7 +252,9 @@ bool is_keeper_fenced(const proto::Verdict& verdict) {
 
 bool awaits_keeper(const MoveRecord& move) {
   const proto::Verdict& verdict = move.domain();
-  const bool may_have_lost_disks = verdict.source_is_fenced() && !verdict.disks_host().empty();
+  const bool may_have_lost_disks =
+      !verdict.disks_host().empty() &&
+      (verdict.source_is_fenced() || verdict.wait().cause() == Wait::DISKS);
   return is_keeper_fenced(verdict) &&
          (is_returned(move) || is_award_due(verdict) || may_have_lost_disks);
 }

@@ -361,6 +361,16 @@ class Host final : public guest::DomainHost {
                             });
   }
 
+  bool has_disk(const std::string& uuid, const Path& path) override {
+    return with_domain("looking for a domain's disk", uuid, [path](const DomainHandle& domain) {
+      const pugi::xml_document versions = versions_of(domain);
+      return std::ranges::any_of(versions.select_nodes("domain/devices/disk//source/@file"),
+                                 [&](const auto& file) {
+                                   return Path(file.attribute().value()).lexically_normal() == path;
+                                 });
+    });
+  }
+
   std::string identity_of(const Path& path) override { return storage_identity(path).value_or(""); }
   Reading digest_of(const Path& path) override { return {poll_digest(path), percent_read(path)}; }
 

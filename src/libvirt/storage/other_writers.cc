@@ -13,6 +13,13 @@ namespace gangway::libvirt {
 
 namespace procfs = guest::procfs;
 
+// virtlockd opens each disk for writing, but only to lock it. An upgrade deletes its program.
+static bool is_lock_manager(pid_t process) {
+  std::error_code ended;
+  const Path program = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process), ended);
+  return program == "/usr/sbin/virtlockd" || program == "/usr/sbin/virtlockd (deleted)";
+}
+
 OtherWriters::OtherWriters(const File& file, Path path, pid_t qemu)
     : path_(std::move(path)),
       qemu_(qemu),
@@ -27,7 +34,9 @@ OtherWriters::OtherWriters(const File& file, Path path, pid_t qemu)
   if (qemu_ != 0 && !can_write(qemu_))
     throw Error(Error::kConflict, "QEMU writes to another file than {:.200}", path_.string());
   for (const pid_t process : procfs::all_processes()) {
-    if (process != qemu_ && process != ::getpid() && can_write(process)) throw written_by(process);
+    if (process != qemu_ && process != ::getpid() && can_write(process) &&
+        !is_lock_manager(process))
+      throw written_by(process);
   }
 }
 
@@ -66,6 +75,7 @@ void OtherWriters::check() {
     for (const fanotify_event_metadata& event : std::span(events).first(count)) {
       const File opened(event.fd);
       if ((qemu_ != 0 && event.pid == qemu_) || event.pid == ::getpid()) continue;
+      if ((event.mask & FAN_MODIFY) == 0 && is_lock_manager(event.pid)) continue;
       if (event.mask != FAN_OPEN) writer = event.pid;  // also if events were lost
       openers.insert(event.pid);
     }

@@ -1,0 +1,133 @@
+"""No copy of a local disk goes while it may be the last, and no stale one gets the disk's name."""
+
+import json
+import subprocess
+
+import libvirt
+import pytest
+from harness import needs_root, wait_for
+from local_files import DESTINATION, SOURCE, THIRD, WRITTEN, LocalFleet, drive
+from running_disks import RunningFleet
+from test_local_disk_faults import bring_back, hold_in, trouble_of
+from virt import move_files
+
+pytestmark = [needs_root, pytest.mark.long, pytest.mark.slow]
+
+
+def empty(fleet, host, *patterns):
+    """As if that host, which is off, had got new disks."""
+    for name in fleet.names(host):
+        (fleet.images(host) / name).unlink()
+    for pattern in patterns:
+        for file in fleet.lab.layout.host(host).libvirt.glob(pattern):
+            file.unlink()
+
+
+@pytest.mark.parametrize("lost", [(), ("etc/qemu/db.xml", "etc/gangway/moves/*")])
+def test_a_whole_copy_outlasts_a_source_that_comes_back_without_its_disks(lab, lost):
+    fleet = LocalFleet(lab)
+    content = fleet.define_db()
+    _, released = hold_in(fleet, "checking")
+    fleet.cut_power(SOURCE)
+    released.set()
+    wait_for(lambda: "vm settle" in trouble_of(lab))
+    lab.gangway("drains", "cancel")
+    empty(fleet, SOURCE, *lost)
+    bring_back(fleet)
+    wait_for(lambda: f"{DESTINATION} may have a whole copy" in trouble_of(lab))
+    lab.gangway("vm", "settle", "db", "--on", DESTINATION, "--accept-old-disks")
+    assert fleet.assert_whole_on_one_host(content) == DESTINATION
+
+
+@pytest.mark.parametrize("fate", ["loses its disks", "loses all", "is deleted"])
+def test_an_old_copy_expires_only_if_its_domain_has_disks_or_was_deleted(lab, fate):
+    fleet = LocalFleet(lab)
+    fleet.define_db()
+    fleet.move()
+    wait_for(lambda: not move_files(lab))
+    if fate == "is deleted":
+        fleet.domain(DESTINATION, "db").undefine()
+    else:
+        fleet.cut_power(DESTINATION)
+        empty(fleet, DESTINATION, *["etc/qemu/db.xml"] * (fate == "loses all"))
+        bring_back(fleet)
+    fleet.configure([SOURCE], "guests", keep_old_disks="0s")
+    reason = "may have lost it" if fate == "loses all" else "may lack its disks"
+    wait_for(lambda: not fleet.hidden(SOURCE) or reason in fleet.log(SOURCE))
+    assert len(fleet.hidden(SOURCE)) == len(WRITTEN) * (fate != "is deleted")
+
+
+def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab):
+    fleet = RunningFleet(lab)
+    fleet.domain(SOURCE, "db").undefine()
+    _, released = fleet.drain_until("resuming")
+    fleet.cut_power(DESTINATION, confirm=False)
+    released.set()
+    lab.gangway("drains", "cancel")
+    folder = fleet.images(DESTINATION) / "db"
+    folder.rename(folder.parent.with_name("not-mounted"))
+    bring_back(fleet)
+    wait_for(lambda: f"were handed over to {DESTINATION}" in trouble_of(lab) or not move_files(lab))
+    assert not set(WRITTEN) & set(fleet.names(SOURCE))
+
+
+def test_a_disk_that_is_detached_and_deleted_in_its_move_does_not_fence_its_domain(lab):
+    fleet = RunningFleet(lab)
+    domain, later = fleet.domain(SOURCE, "db"), fleet.raw("later.raw")
+    domain.attachDeviceFlags(drive("later.raw", "vdc"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    drain, released = fleet.drain_until("round")
+    domain.detachDeviceFlags(drive("later.raw", "vdc"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    later.unlink()
+    lab.gangway("drains", "cancel")
+    released.set()
+    drain.wait(300)
+    assert fleet.assert_whole_on_one_host() == SOURCE
+
+
+def test_a_template_stays_while_a_move_hides_its_clone(lab):
+    fleet = LocalFleet(lab, hosts=(1, 2))
+    fleet.define_db()
+    fleet.define("template", drive("base.raw"))
+    drain, released = hold_in(fleet, "handed over")
+    fleet.cut_power(DESTINATION)
+    released.set()
+    lab.gangway("drains", "cancel")
+    drain.wait(300)
+    lab.gangway("uncordon", THIRD)
+    assert (
+        "is used by the domain db" in fleet.move("r01", "--dry-run", status=3)["template"]["reason"]
+    )
+
+
+def test_a_source_that_has_restarted_does_not_claim_to_have_checked_the_disks(lab):
+    fleet = RunningFleet(lab)
+    drain, released = fleet.drain_until("handed over")
+    fleet.restart([SOURCE])
+    released.set()
+    drain.wait(300)
+    report = json.loads(lab.gangway("drains", "report", "--json").stdout)
+    assert report["moves"][-1]["source_check"] == "SKIPPED"
+
+
+def test_the_lock_manager_is_no_writer(lab):
+    fleet, started = LocalFleet(lab), []
+    try:
+        for host in fleet.uris:
+            files = lab.layout.host(host)
+            with open(files.libvirt / "etc/qemu.conf", "a") as settings:
+                settings.write('lock_manager = "lockd"\n')
+            started.append(subprocess.Popen([files.enter, "/usr/sbin/virtlockd"]))
+            wait_for((files.libvirt_run / "libvirt/virtlockd-sock").exists)
+            lab.command("strike", "kill-libvirtd", host)
+        bring_back(fleet)
+        fleet.raw("db.raw")
+        content = fleet.content(SOURCE)
+        fleet.start(SOURCE, "db", devices=drive("db.raw"))
+        fleet.wait_until_listed({"db": SOURCE})
+        fleet.drain("r01")
+        wait_for(lambda: not move_files(lab))
+        assert fleet.content(DESTINATION) == content
+    finally:
+        for each in started:
+            each.kill()
+            each.wait()

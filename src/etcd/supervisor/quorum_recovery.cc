@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/recovery_plan.h"
 
@@ -23,7 +24,26 @@ Task<net::ConnectionPtr> dial(net::Network& network, const Members& members,
 Task<> ask(net::Network& network, const Members& members, std::string name, PeerStates& peers) {
   const net::ConnectionPtr supervisor = co_await dial(network, members, name);
   const auto state = co_await supervisor->call<proto::SupervisorState>(proto::AskSupervisor());
-  peers[name] = state;
+  // That connection is about to be closed, and a recovery that began with it could never end.
+  if (!network.credentials().is_revoked(supervisor->peer())) peers[name] = state;
+}
+
+// How long the running members get to elect a leader, by the seats that `witness` knows of. etcd
+// has fewer voters than `store.members` has names while a store grows, or after an --abandon.
+Task<Duration> time_to_elect(net::Credentials& credentials, const Members& members,
+                             const PeerStates& peers, std::string witness) {
+  Gateway member(credentials, witness, address_of(members.at(witness), Port::kPeers));
+  size_t voters = 0;
+  size_t running = 0;
+  for (const Json& seat : co_await member.call("/members", "", now() + 1s)) {
+    if (seat.value("isLearner", false)) continue;
+    ++voters;
+    running += std::ranges::any_of(peers, [&](const auto& peer) {
+      return peer.second.running() && seat.at("peerURLs").at(0) == peer_url(members.at(peer.first));
+    });
+  }
+  if (running < majority_of(voters)) co_return 0s;
+  co_return running == voters ? kElectionTimeoutOfAll : kElectionTimeout;
 }
 
 }  // namespace
@@ -73,6 +93,7 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
   if (!waiting_since_) waiting_since_ = now();
   for (const auto& [name, address] : settings_.members) {
     if (peers.contains(name) || abandoned_.contains(name)) continue;
+    if (rounds_ == 0) waiting_since_.reset();  // the election may need that member
     throw Error(Error::kConflict,
                 "{} does not answer, and may hold decisions that no other member has; if it will "
                 "not come back, see --abandon in docs/store.md",
@@ -95,6 +116,14 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
   const Duration waited = now() - *waiting_since_;
   const Duration timeout = running == peers.size() ? kElectionTimeoutOfAll : kElectionTimeout;
   if (running >= needed_ && waited < timeout * static_cast<int>(rounds_ + 1)) co_return;
+  const auto witness =
+      std::ranges::find_if(peers, [](const auto& each) { return each.second.running(); });
+  if (rounds_ == 0 && witness != peers.end()) {
+    Duration allowed = kElectionTimeout;  // if it does not answer, it may be starting or stalled
+    co_await try_await(
+        time_to_elect(network_.credentials(), settings_.members, peers, witness->first), allowed);
+    if (waited < allowed) co_return;
+  }
   if (rounds_ >= kRoundsBeforeAdvice && rounds_ % kRoundsBeforeAdvice == 0 &&
       waited >= kRetryDelay) {
     spdlog::error(

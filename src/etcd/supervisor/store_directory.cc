@@ -107,8 +107,11 @@ void StoreDirectory::check_room(Room room) const {
 
 void StoreDirectory::note_caught_up() {
   forget_learner();
-  replace_unsynced_file(etcd() / "witness", "");
-  replace_file(path_ / "current", stamp());
+  // A supervisor that died between these two writes would leave a current disk without its stamp.
+  if (!has_stamp()) {
+    replace_unsynced_file(etcd() / "witness", "");
+    replace_file(path_ / "current", stamp());
+  }
   if (!fs::exists(path_ / "previous")) return;
   fs::remove_all(path_ / "discarded");
   fs::rename(path_ / "previous", path_ / "discarded");
@@ -211,9 +214,13 @@ std::string StoreDirectory::stamp() const {
                      since_epoch(witness.stx_ctime).count());
 }
 
-bool StoreDirectory::is_current() const {
+bool StoreDirectory::has_stamp() const {
   const Path path = path_ / "current";
-  return fs::exists(path) && !stamp().empty() && read_file(path) == stamp() && !was_rolled_back() &&
+  return fs::exists(path) && !stamp().empty() && read_file(path) == stamp();
+}
+
+bool StoreDirectory::is_current() const {
+  return has_stamp() && !was_rolled_back() &&
          std::ranges::none_of(fs::directory_iterator(etcd() / "member" / "wal"), was_put_back);
 }
 

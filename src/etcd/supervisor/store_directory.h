@@ -79,6 +79,7 @@ class StoreDirectory {
  private:
   bool is_noted_as_learner() const;
   std::string stamp() const;
+  bool has_stamp() const;
   bool was_rolled_back() const;
 
   const Path path_;

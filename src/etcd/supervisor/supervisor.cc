@@ -57,7 +57,7 @@ class Supervisor {
     constexpr auto kControl = net::Allow::kControl;
     router.on<proto::AskSupervisor>(kControl, [this](const auto&, net::Call&) { return state(); });
     router.on<proto::HaltMember>(
-        kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
+        kControl, [this](const auto&, net::Call& call) { return halt(call.caller()); });
     router.on<proto::StartMember>(
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
     router.on<proto::SummariseDatabase>(kControl, [this](const auto& question, net::Call&) {
@@ -87,6 +87,7 @@ class Supervisor {
   Task<> reconcile() {
     std::optional<Error> held_back;
     if (!member_.running() && files_.is_current()) held_back = co_await try_await(restart());
+    is_held_back_ = held_back.has_value();
     const uint64_t state_id = state_id_;
     Client::MemberHealth health;
     if (member_.running()) health = co_await membership_.health();
@@ -326,8 +327,9 @@ class Supervisor {
 
   Task<proto::SupervisorState> state() {
     proto::SupervisorState state;
-    state.set_running(member_.running());
-    state.set_serving(state.running() && serving_);
+    // One that is about to start by itself counts, or a recovery would halt the others for it.
+    state.set_running(member_.running() || (!is_held_back_ && files_.is_current()));
+    state.set_serving(member_.running() && serving_);
     state.set_state_id(state_id_);
     state.mutable_members()->insert(settings_.members.begin(), settings_.members.end());
     state.set_sync_us(to_microseconds(disk_.sync_time()));
@@ -335,11 +337,13 @@ class Supervisor {
     co_return state;
   }
 
-  Task<proto::HaltedMember> halt(std::string caller) {
-    if (caller != recovery_.leader()) {
+  Task<proto::HaltedMember> halt(net::Identity caller) {
+    if (credentials_.is_revoked(caller))
+      throw Error(Error::kConflict, "the certificate of {} is revoked", caller.name);
+    if (caller.name != recovery_.leader()) {
       throw Error(Error::kConflict,
                   "{} takes orders from {}, not {}; give every supervisor the same --abandon",
-                  settings_.name, recovery_.leader(), caller);
+                  settings_.name, recovery_.leader(), caller.name);
     }
     member_.stop();
     files_.forget_current();  // or it would start by itself, and might vote with a laggard
@@ -427,6 +431,7 @@ class Supervisor {
   Time started_ = now();
   bool serving_ = false;
   bool rejoined_ = false;              // it has been up to date since it was started
+  bool is_held_back_ = false;          // its disk is current, but its last start has failed
   bool owes_note_of_restart_ = false;  // the recovery leader has started it
   int restarts_ = 0;
   Time next_complaint_ = now() + settings_.failure_timeout;

@@ -58,6 +58,15 @@ TEST_F(Seal, NeedsNoDirectoryOfAServiceThatHasNotRunInThisBoot) {
   EXPECT_TRUE(run_supervisor(by_hand_));
 }
 
+// A write that fails stands for the supervisor's death at that write.
+TEST_F(Seal, HoldsIfASupervisorDiesAsItsMemberCatchesUp) {
+  run_supervisor(service_);
+  create_directories(scratch_ / "disk/store/current.new/obstacle");
+  StoreDirectory files(scratch_ / "disk/store", service_, "1");
+  EXPECT_NO_THROW(files.note_caught_up());
+  EXPECT_TRUE(files.is_current());
+}
+
 TEST(TrustedAuthority, IsOnlyTheIssuerOfControlHostsInAWholeChain) {
   const Scratch scratch;
   const net::TlsFiles tls =

@@ -7,6 +7,7 @@
 #include "base/json.h"
 #include "net/https.h"
 #include "net/network.h"
+#include "net/trust.h"
 
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
@@ -140,10 +141,7 @@ Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
 Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,
                           bool is_brief) {
   const auto check_certificate = [&] {
-    if (credentials_.is_revoked(caller))
-      throw Error(Error::kDenied, "{}'s certificate was revoked", caller.name);
-    if (caller.expiry_unix_seconds < unix_ms() / 1000)
-      throw Error(Error::kDenied, "{}'s certificate has expired", caller.name);
+    if (const auto refusal = net::refusal_of(credentials_, caller)) throw Error(*refusal);
   };
   const Pace before_part = [&](uint64_t bytes) -> Task<> {
     if (pace_) co_await pace_(bytes);

@@ -7,6 +7,7 @@
 
 #include "etcd/catch_up.h"
 #include "net/https.h"
+#include "net/trust.h"
 
 namespace gangway::etcd {
 namespace {
@@ -78,7 +79,7 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline, P
   parser.body_limit(kMaxReply);
   try {
     const auto is_dead = [&](Link& old) {
-      return has_hung_up(old) || credentials_.is_revoked(old.peer);
+      return has_hung_up(old) || net::refusal_of(credentials_, old.peer);
     };
     while (!idle_.empty() && is_dead(*idle_.back().link)) idle_.pop_back();
     std::unique_ptr<Link> link;
@@ -131,7 +132,7 @@ Task<> Gateway::stream(std::string path, std::string request, Duration silence,
       size_t searched = text.size();
       link->allow(silence);
       co_await read_piece(*link, parser, pace);
-      if (credentials_.is_revoked(link->peer)) break;
+      if (const auto refusal = net::refusal_of(credentials_, link->peer)) throw Error(*refusal);
       for (size_t end = 0; (end = text.find('\n', searched)) != std::string::npos; searched = 0) {
         line(Json::parse(std::string_view(text).substr(0, end)));
         text.erase(0, end + 1);

@@ -84,6 +84,13 @@ Identity own_identity(SSL_CTX* context) {
   return identity_in(own, chain.get());
 }
 
+// It leaves the name and the rack alone, since others refer to them.
+void take_validity(Identity& identity, const Identity& renewed) {
+  identity.serial = renewed.serial;
+  identity.intermediates = renewed.intermediates;
+  identity.expiry_unix_seconds = renewed.expiry_unix_seconds;
+}
+
 std::string stamp_of(std::initializer_list<Path> files) {
   std::string stamp;
   for (const Path& file : files) {
@@ -182,7 +189,7 @@ int64_t Credentials::expiry_unix_seconds() {
   follow_files();
   // A renewed issuer in the same files may have taken the place of the one that has expired.
   if (identity_.expiry_unix_seconds < unix_ms() / 1000)
-    identity_.expiry_unix_seconds = own_identity(context_.get()).expiry_unix_seconds;
+    take_validity(identity_, own_identity(context_.get()));
   return identity_.expiry_unix_seconds;
 }
 
@@ -226,8 +233,7 @@ void Credentials::follow_files() {
                   files_.certificate.string());
     }
     context_ = std::move(context);
-    identity_.serial = holder.serial;
-    identity_.expiry_unix_seconds = holder.expiry_unix_seconds;
+    take_validity(identity_, holder);
     spdlog::info("loaded the new {}", files_.certificate.string());
   });
 }

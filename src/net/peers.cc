@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/memory_limit.h"
+#include "net/trust.h"
 
 namespace gangway::net {
 namespace {
@@ -127,9 +128,8 @@ Task<> Peers::expel_revoked(Credentials& credentials) {
     co_await sleep(kRevocationCheck);
     credentials.follow_files();  // even with no connection, so that a bad file is reported at once
     for (const ConnectionPtr& connection : open_connections()) {
-      if (credentials.is_revoked(connection->peer())) {
-        connection->close("its certificate was revoked");
-      }
+      if (const auto refusal = refusal_of(credentials, connection->peer()))
+        connection->close(refusal->what());
     }
   }
 }

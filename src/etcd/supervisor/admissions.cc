@@ -6,6 +6,7 @@
 
 #include <ranges>
 
+#include "etcd/supervisor/issuer.h"
 #include "etcd/supervisor/member.h"
 #include "net/https.h"
 #include "net/revocation_lists.h"
@@ -15,6 +16,10 @@ namespace {
 
 constexpr Duration kRoundInterval = 10s;
 constexpr Duration kHandshakeTimeout = 2s;
+
+std::string text_of(const ASN1_INTEGER* serial) {
+  return std::string(as_text({ASN1_STRING_get0_data(serial), size_t(ASN1_STRING_length(serial))}));
+}
 
 }  // namespace
 
@@ -36,10 +41,10 @@ Admissions::Certificate Admissions::describe(X509* certificate) {
   std::array<char, 256> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
-  const ASN1_INTEGER* serial = X509_get0_serialNumber(certificate);
   return {name.data(),
-          std::string(as_text({ASN1_STRING_get0_data(serial), size_t(ASN1_STRING_length(serial))})),
-          {pem, size}};
+          text_of(X509_get0_serialNumber(certificate)),
+          {pem, size},
+          expiry_of(certificate)};
 }
 
 const Admissions::Certificate* Admissions::latest_of(const std::string& name) const {
@@ -47,16 +52,39 @@ const Admissions::Certificate* Admissions::latest_of(const std::string& name) co
   return found == shown_.rend() ? nullptr : &*found;
 }
 
-bool Admissions::is_any_revoked() {
-  if (settings_.tls.revoked.empty()) return false;
+const std::set<std::string>& Admissions::listed_serials() {
+  if (settings_.tls.revoked.empty()) return listed_;
   try {
-    is_any_revoked_ = std::ranges::any_of(
-        net::read_revocation_lists(settings_.tls.revoked),
-        [](const auto& list) { return sk_X509_REVOKED_num(X509_CRL_get_REVOKED(list.get())) > 0; });
+    const net::RevocationLists lists = net::read_revocation_lists(settings_.tls.revoked);
+    listed_.clear();
+    for (const auto& list : lists) {
+      const auto* entries = X509_CRL_get_REVOKED(list.get());
+      for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i)
+        listed_.insert(text_of(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i))));
+    }
   } catch (const Error& error) {
     spdlog::debug("{}", error.what());  // Credentials warns of it
   }
-  return is_any_revoked_;
+  return listed_;
+}
+
+std::set<std::string> Admissions::refused_serials() {
+  std::set<std::string> serials = listed_serials();
+  for (const Certificate& each : shown_) {
+    if (each.expiry_unix_seconds < unix_ms() / 1000) serials.insert(each.serial);
+  }
+  return serials;
+}
+
+Task<std::set<std::string>> Admissions::members_signed_by(std::string issuer) {
+  const auto listed = std::views::keys(settings_.members);
+  std::set<std::string> names(listed.begin(), listed.end());
+  co_await look_at(names);
+  std::erase_if(names, [&](const std::string& name) {
+    const Certificate* latest = latest_of(name);
+    return latest == nullptr || !has_signed(issuer, latest->pem);
+  });
+  co_return names;
 }
 
 Admissions::Verdict Admissions::verdict() {
@@ -64,15 +92,13 @@ Admissions::Verdict Admissions::verdict() {
   const auto listed = std::views::keys(settings_.members);
   std::set<std::string> names = voters_;
   names.insert(listed.begin(), listed.end());
-  for (const Certificate& each : shown_) {
-    names.insert(each.name);
-    if (credentials_.is_revoked({.serial = each.serial})) verdict.revoked.insert(each.serial);
-  }
+  for (const Certificate& each : shown_) names.insert(each.name);
   std::string admitted;
   for (const std::string& name : names) {
     const Certificate* latest = latest_of(name);
     if (refused_.contains(name) ||
-        (latest != nullptr ? verdict.revoked.contains(latest->serial) : is_any_revoked())) {
+        (latest != nullptr ? credentials_.is_revoked({.serial = latest->serial})
+                           : !listed_serials().empty())) {
       verdict.shut_out.insert(name);
     } else if (latest != nullptr) {
       admitted += latest->pem;

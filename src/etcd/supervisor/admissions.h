@@ -5,7 +5,7 @@
 namespace gangway::etcd {
 
 // Decides whom this host's etcd may talk to. etcd checks the revocation list only as it accepts a
-// connection: it keeps those that it has, and calls any member that its authority has signed. So it
+// connection: it calls any member that its authority has signed. So it
 // must restart when a member is revoked, and then trust only the other members' own certificates.
 //
 // That changes no record and no vote. A member that is shut out is one that is cut off, and a new
@@ -17,7 +17,6 @@ class Admissions {
   struct Verdict {
     std::set<std::string> shut_out;
     std::optional<std::string> only;  // if any is: the others' certificates, as PEM
-    std::set<std::string> revoked;    // serial numbers that a member has used
     bool operator==(const Verdict&) const = default;
   };
 
@@ -33,17 +32,24 @@ class Admissions {
   bool knows_unlisted() const;
   void forget_unlisted();
 
+  // The serial numbers on the revocation list, and those of members' certificates that have
+  // expired.
+  std::set<std::string> refused_serials();
+  // The members whose latest certificate that issuer has signed. It asks them all.
+  Task<std::set<std::string>> members_signed_by(std::string issuer);
+
  private:
   struct Certificate {
     std::string name;
     std::string serial;
     std::string pem;
+    int64_t expiry_unix_seconds = 0;
     bool operator==(const Certificate&) const = default;
   };
 
   static Certificate describe(X509* certificate);
   const Certificate* latest_of(const std::string& name) const;
-  bool is_any_revoked();
+  const std::set<std::string>& listed_serials();
   Verdict verdict();
   Task<> look_at(std::set<std::string> names);
   Task<> look_at_one(std::string name);
@@ -56,7 +62,7 @@ class Admissions {
   std::vector<Certificate> saved_;
   std::set<std::string> refused_;  // they have last shown a revoked one, which may not be in shown_
   std::set<std::string> voters_;
-  bool is_any_revoked_ = false;
+  std::set<std::string> listed_;  // as last read
   Time next_round_{};
 };
 

@@ -189,6 +189,7 @@ void Member::start(const Members& cluster, const char* how) {
       how,
   };
   const Path authority = trusted_authority();
+  issuer_ = read_file(authority);
   const Path of_peers = admitted_ ? file_with("admitted.pem", *admitted_) : authority;
   command.push_back("--trusted-ca-file=" + authority.string());
   command.push_back("--peer-trusted-ca-file=" + of_peers.string());
@@ -281,6 +282,11 @@ void Member::start_empty(const Members& cluster, std::optional<uint64_t> learner
 void Member::check_can_start_empty() const {
   check_installed_etcd();
   files_.check_room(StoreDirectory::Room::kToRejoin);
+}
+
+void Member::check_can_start_again() const {
+  files_.check_room(StoreDirectory::Room::kToRun);
+  trusted_authority();
 }
 
 void Member::replace_log() {

@@ -37,8 +37,13 @@ class Member {
   void start_bootstrap();
   void start_empty(const Members& cluster, std::optional<uint64_t> learner);
   void check_can_start_empty() const;
+  void check_can_start_again() const;  // before one that runs is stopped without need
   void stop();
   bool running();
+  // These two are of the etcd that runs. The issuer is the one whose certificates it accepts, as
+  // PEM.
+  pid_t process() const { return child_; }
+  const std::string& issuer() const { return issuer_; }
   void note_caught_up();
   // Call it before a start, and as the files change. etcd would fail on ones that are half
   // replaced.
@@ -64,6 +69,7 @@ class Member {
   const File merged_list_;      // in memory; see revocations.h
   const File own_certificate_;  // in memory, with its key
   std::optional<std::string> admitted_;
+  std::string issuer_;
   File lock_;
   pid_t child_ = 0;
   pid_t sealer_ = 0;

@@ -5,6 +5,7 @@
 #include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/recovery_plan.h"
+#include "net/trust.h"
 
 namespace gangway::etcd {
 namespace {
@@ -25,7 +26,7 @@ Task<> ask(net::Network& network, const Members& members, std::string name, Peer
   const net::ConnectionPtr supervisor = co_await dial(network, members, name);
   const auto state = co_await supervisor->call<proto::SupervisorState>(proto::AskSupervisor());
   // That connection is about to be closed, and a recovery that began with it could never end.
-  if (!network.credentials().is_revoked(supervisor->peer())) peers[name] = state;
+  if (!net::refusal_of(network.credentials(), supervisor->peer())) peers[name] = state;
 }
 
 // How long the running members get to elect a leader, by the seats that `witness` knows of. etcd

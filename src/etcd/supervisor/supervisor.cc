@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/pool.h"
-#include "etcd/supervisor/admissions.h"
 #include "etcd/supervisor/disk_probe.h"
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
@@ -15,6 +14,8 @@
 #include "etcd/supervisor/quorum_recovery.h"
 #include "etcd/supervisor/removal.h"
 #include "etcd/supervisor/space.h"
+#include "etcd/supervisor/trust_keeper.h"
+#include "net/trust.h"
 
 namespace gangway::etcd {
 namespace {
@@ -24,9 +25,6 @@ constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
 // A backup that is younger than this may pass for the log.
 constexpr Duration kHistoryInterval = 2s;
-constexpr Duration kRevocationInterval = 1s;
-constexpr Duration kTimeToLoadCertificate = 1200ms;  // a new one, that came with the list
-constexpr Duration kTurnToRestart = 4s;              // by then the member before serves again
 constexpr Duration kComparisonInterval = 10min;
 // For which the members that another etcd lists must stay the same, before they are believed.
 constexpr Duration kMembersSettled = 1s;
@@ -65,14 +63,12 @@ class Supervisor {
     });
     router.on<proto::DisconnectMember>(
         kControl, [this](const auto& order, net::Call&) { return disconnect(order); });
-    member_.use_certificate_of(credentials_);
     network_.listen();
     relay_.start();
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
-    spawn("following the TLS files for etcd", follow_tls_files());
-    spawn("following the members' certificates", follow_admissions());
+    trust_.start();
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());
@@ -130,8 +126,8 @@ class Supervisor {
 
   Task<> restart() {
     const uint64_t state_id = state_id_;
-    admissions_.note_voters(files_.voters());
-    admit(co_await admissions_.decide());
+    trust_.note_voters(files_.voters());
+    co_await trust_.prepare_start();
     co_await check_no_other_store_runs();
     if (state_id != state_id_) co_return;
     files_.check_room(StoreDirectory::Room::kToRun);  // a full disk is no reason to give a log up
@@ -161,7 +157,7 @@ class Supervisor {
   Task<> rejoin(const PeerStates& peers) {
     const uint64_t state_id = renew_state_id();
     member_.check_can_start_empty();
-    admit(co_await admissions_.decide());
+    co_await trust_.prepare_start();
     co_await check_log_may_go();
     if (state_id != state_id_) co_return;
     const Membership::Seat seat = co_await membership_.replace(peers);
@@ -211,70 +207,12 @@ class Supervisor {
     const uint64_t state_id = state_id_;
     const std::set<std::string> voters = co_await membership_.voters_of_own_member();
     if (state_id != state_id_) co_return;
-    admissions_.note_voters(voters);
+    trust_.note_voters(voters);
     files_.note_voters(voters);
   }
 
-  Task<> follow_tls_files() {
-    const auto follow = [&]() -> Task<> {
-      member_.use_certificate_of(credentials_);
-      if (member_.running()) member_.follow_revocations();
-      co_return;
-    };
-    for (;; co_await sleep(kRevocationInterval)) {
-      const auto failure = co_await try_await(follow());
-      if (!failure) continue;
-      spdlog::error("etcd may accept a certificate that is revoked: {}", failure->what());
-      co_await sleep(kComplaintInterval);
-    }
-  }
-
-  // All supervisors come to the same verdict at about the same time. So they take turns, unless a
-  // member is to be shut out, which leaves no vote to spare anyway.
-  Task<> follow_admissions() {
-    const auto turn =
-        std::distance(settings_.members.begin(), settings_.members.find(settings_.name));
-    for (;; co_await sleep(kRevocationInterval)) {
-      co_await admissions_.look_around();
-      if (serving_ && admissions_.knows_unlisted()) co_await try_await(forget_removed_members());
-      Admissions::Verdict verdict = co_await admissions_.decide();
-      const auto shuts_out_more = [&] {
-        return !std::ranges::includes(admitted_.shut_out, verdict.shut_out);
-      };
-      if (shuts_out_more()) {
-        co_await sleep(kTimeToLoadCertificate);
-        verdict = co_await admissions_.decide();
-      }
-      if (verdict != admitted_ && serving_ && !shuts_out_more()) {
-        co_await sleep(turn * kTurnToRestart);
-        co_await try_await(give_lead_away());
-        verdict = co_await admissions_.decide();
-      }
-      admit(verdict);
-    }
-  }
-
-  // An election would lengthen the pauses that wait for the store.
-  Task<> give_lead_away() {
-    if (!(co_await membership_.health()).leader) co_return;
-    for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
-      if (peer.serving() && name != settings_.name)
-        co_return co_await membership_.hand_lead_to(name);
-    }
-  }
-
-  Task<> forget_removed_members() {
-    if (co_await membership_.has_only_listed_seats()) admissions_.forget_unlisted();
-  }
-
   // reconcile() starts etcd again.
-  void admit(const Admissions::Verdict& verdict) {
-    member_.admit_only(verdict.only);
-    if (std::exchange(admitted_, verdict) == verdict) return;
-    for (const std::string& name : verdict.shut_out)
-      spdlog::warn("{} is shut out of the store, until it shows a valid certificate", name);
-    if (!member_.running()) return;
-    spdlog::info("stopping etcd, since the certificates that it may trust have changed");
+  void stop_to_start_again() {
     member_.stop();
     renew_state_id();
     restarts_ = 0;
@@ -338,8 +276,7 @@ class Supervisor {
   }
 
   Task<proto::HaltedMember> halt(net::Identity caller) {
-    if (credentials_.is_revoked(caller))
-      throw Error(Error::kConflict, "the certificate of {} is revoked", caller.name);
+    if (const auto refusal = net::refusal_of(credentials_, caller)) throw Error(*refusal);
     if (caller.name != recovery_.leader()) {
       throw Error(Error::kConflict,
                   "{} takes orders from {}, not {}; give every supervisor the same --abandon",
@@ -376,7 +313,7 @@ class Supervisor {
   }
 
   Task<proto::Done> start_member(proto::StartMember order) {
-    admit(co_await admissions_.decide());
+    co_await trust_.prepare_start();
     Members cluster;
     if (order.how() == proto::StartMember::EMPTY)
       cluster = co_await await_members(order.state_id());
@@ -422,9 +359,13 @@ class Supervisor {
   PeerRelay relay_{settings_, credentials_};
   Member member_;
   StoreDirectory& files_ = member_.files();
-  Admissions admissions_{settings_, credentials_, files_.path() / "shown.pem"};
-  Admissions::Verdict admitted_;
   Membership membership_;
+  TrustKeeper trust_{settings_,
+                     network_,
+                     member_,
+                     membership_,
+                     {.is_up_to_date = [this] { return serving_ && rejoined_; },
+                      .stop_etcd = [this] { stop_to_start_again(); }}};
   DiskProbe disk_;
 
   uint64_t state_id_ = random_id();

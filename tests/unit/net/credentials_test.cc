@@ -109,6 +109,18 @@ TEST_F(CredentialsTest, AnOpenConnectionKnowsTheIntermediatesThatCanRevokeIt) {
   EXPECT_THAT(shake_hands(control_, host_)->intermediates, testing::SizeIs(1));
 }
 
+// Or to revoke the old intermediate would make every coordinator take itself for revoked.
+TEST_F(CredentialsTest, AHolderKnowsTheIntermediatesOfItsRenewedCertificate) {
+  const ca::Authority next = ca::Authority::create(scratch_ / "next");
+  const TlsFiles renewed = next.issue({"c1", Role::kControl}), own = control_.files();
+  replace_file(own.authority, read_file(renewed.authority));
+  replace_file(own.certificate, read_file(renewed.certificate));
+  replace_file(own.key, read_file(renewed.key));
+  let_files_be_noticed();
+  control_.follow_files();
+  EXPECT_EQ(control_.identity().intermediates, Credentials(renewed).identity().intermediates);
+}
+
 TEST_F(CredentialsTest, AnIssueThatHasFailedSupersedesNothing) {
   constexpr auto kSuperseded = ca::Authority::Which::kSuperseded;
   create_directory(scratch_ / "pki/h1.key.new");

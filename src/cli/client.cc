@@ -134,6 +134,9 @@ Task<> Client::persist(Exchange& exchange) {
     } catch (const boost::system::system_error& error) {
       miss = miss_for(error.code());
       timed_out |= error.code() == boost::beast::error::timeout && is_connected;
+    } catch (const Error& error) {
+      if (is_connected || error.kind() != Error::kUnknown) throw;
+      miss = {error.what()};  // its name could not be looked up
     }
     // A long reply that broke off was no wait for an answer. Only once, since it may always do so.
     if (exchange.status == http::status::ok && !std::exchange(was_answered, true)) start = now();

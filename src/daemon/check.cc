@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/config_table.h"
+#include "daemon/certificate_check.h"
 #include "libvirt/checks/allow_entries.h"
 
 namespace gangway::daemon {
@@ -43,9 +44,10 @@ void check_program(const std::string& program) {
 }  // namespace
 
 void check_references(const Path& file, const Config& config) {
+  const ConfigTable root = ConfigTable::load(file);
+  root.table("tls").check_value("certificate", [&] { check_certificate(config); });
   const auto* host = std::get_if<GuestHostConfig>(&config.role);
   if (host == nullptr) return;
-  const ConfigTable root = ConfigTable::load(file);
   const guest::Settings& guests = host->guests;
   if (!guests.libvirt_uri.empty())
     root.table("guests").check_value("libvirt_uri", [&] { check_uri(guests.libvirt_uri); });

@@ -4,6 +4,7 @@
 #include "base/pool.h"
 #include "control/requests/whereabouts.h"
 #include "control/state/own_uplink.h"
+#include "daemon/certificate_check.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/removal.h"
 #include "ledger/server/election.h"
@@ -65,6 +66,11 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon) {
   etcd::SupervisorSettings settings = supervisor_settings(config, host);
   settings.abandon = std::move(abandon);
+  try {
+    check_member_address(config);
+  } catch (const Error& error) {  // a member that has its log can still call the others, and vote
+    spdlog::error("{}", error.what());
+  }
   favour_the_loop();  // etcd inherits that
   return etcd::supervise(std::move(settings));
 }

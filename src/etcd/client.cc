@@ -123,9 +123,10 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
   }
 }
 
-// Adds to `voters` the name of each that this member knows of, by its id.
-Task<> try_to_prove_vote(Gateway& member, Client::MemberHealth& health,
-                         std::map<uint64_t, std::string>& voters) {
+using Voters = std::map<uint64_t, std::string>;  // names, by id
+
+// Adds to `voters` each that this member knows of.
+Task<> try_to_prove_vote(Gateway& member, Client::MemberHealth& health, Voters& voters) {
   co_await ask_health(member, health);
   if (!health.voting) co_return;
   const Time deadline = now() + kProofTimeout;
@@ -142,11 +143,28 @@ Task<> try_to_prove_vote(Gateway& member, Client::MemberHealth& health,
 }
 
 // While the lead passes to another member, a sound one knows of no leader, or fails its reads.
-Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
-                  std::map<uint64_t, std::string>& voters) {
+Task<> prove_vote(Gateway& member, Client::MemberHealth& health, Voters& voters) {
   for (const Time deadline = now() + kLeaderChange;; co_await sleep(50ms)) {
     co_await try_to_prove_vote(member, health, voters);
     if (health.voting || health.learner || health.id == 0 || now() >= deadline) co_return;
+  }
+}
+
+// Two voters of which neither knows the other are of separate stores. Their clusters' ids may be
+// the same, as after --force-new-cluster. No member is sound then, since a client may write to
+// either.
+void mark_separate_stores(std::vector<Client::MemberHealth>& health,
+                          const std::vector<Voters>& known) {
+  for (size_t i = 0; i < health.size(); ++i) {
+    for (size_t other = 0; other < health.size(); ++other) {
+      if (other == i || known[i].empty() || known[other].empty() ||
+          known[i].contains(health[other].id) || known[other].contains(health[i].id)) {
+        continue;
+      }
+      health[i].voting = health[i].healthy = health[i].leader = false;
+      health[i].last_error =
+          fmt::format("it and {} are two separate stores; see docs/store.md", health[other].name);
+    }
   }
 }
 
@@ -321,12 +339,17 @@ Task<std::vector<Client::MemberHealth>> Client::health() {
 
 Task<std::vector<Client::MemberHealth>> Client::roll_call() {
   std::vector<MemberHealth> health(members_.size());
-  std::map<uint64_t, std::string> voters;
+  std::vector<Voters> known(members_.size());
   TaskGroup asking;
   for (size_t i = 0; i < members_.size(); ++i) {
-    asking.start(prove_vote(*members_[i], health[i], voters));
+    asking.start(prove_vote(*members_[i], health[i], known[i]));
   }
   co_await asking.join();
+  mark_separate_stores(health, known);
+  Voters voters;
+  for (const Voters& each : known) {
+    for (const auto& [id, name] : each) voters[id] = std::max(voters[id], name);  // it may be empty
+  }
 
   const auto is_configured = [&](const std::string& name) {
     return std::ranges::count(members_, name, &Gateway::name) > 0;

@@ -65,8 +65,11 @@ Identity identity_in(const X509* certificate, const STACK_OF(X509) * chain = nul
   for (const Identity::Role known : {kHost, kControl, kAdmin, kViewer}) {
     if (role != name_of(known)) continue;
     identity.role = known;
-    if (known == kHost) identity.rack = subject_field(certificate, NID_localityName);
-    return identity;
+    if (known != kHost) return identity;
+    identity.rack = subject_field(certificate, NID_localityName);
+    if (!identity.rack.empty()) return identity;
+    throw Error(Error::kDenied, "the certificate of host \"{}\" names no rack in its subject's L",
+                identity.name);
   }
   throw Error(Error::kDenied, "the certificate of \"{}\" names no role; see gangway certs",
               identity.name);

@@ -49,15 +49,13 @@ std::shared_ptr<Lookup> look_up(const std::string& address, const std::string& p
 }  // namespace
 
 Task<asio::ip::tcp::endpoint> resolve(std::string address, std::string peer, Duration allowed) {
-  if (const auto parts = split_address(address); parts && ip_in(parts->host))
+  if (const auto parts = split_address(address); !parts || ip_in(parts->host))
     co_return parse_address(address);
   const std::shared_ptr<Lookup> lookup = look_up(address, peer);
   if (!co_await lookup->ended.until([&] { return lookup->has_ended; }, now() + allowed))
     throw Error(Error::kUnknown, "looking up {:.80}: no answer", address);
-  if (!lookup->found) {
-    throw Error(Error::kInvalid, "\"{:.80}\" is not a known host and a port, such as 10.0.0.1:7420",
-                address);
-  }
+  if (!lookup->found)
+    throw Error(Error::kUnknown, "looking up {:.80}: no such host is known", address);
   co_return *lookup->found;
 }
 

@@ -83,6 +83,14 @@ def test_a_bad_name_has_nothing_issued(pki, bad):
     assert contents(pki) == before
 
 
+def test_a_control_host_whose_name_does_not_resolve_is_passed_over(pki):
+    command, config = client(pki), pki / "client.toml"
+    # The resolver rejects this name without asking a server.
+    config.write_text(config.read_text().replace("api = [", 'api = ["no..name:7443", '))
+    said = execute(*command, "status", status=1).stderr
+    assert "looking up no..name" in said and "127.0.0.1:1" in said
+
+
 def test_a_bad_name_has_nothing_revoked(pki):
     before = contents(pki)
     execute("gangway", "certs", "revoke", pki, "alice", "nobody", status=2)

@@ -38,6 +38,13 @@ Plan plan_founding(const Logs& logs) {
                   "member",
                   first, name);
     }
+    // A restored log has one entry for each member. With fewer, each could be a store of its own.
+    if (log.is_restored() && log.index != logs.size()) {
+      throw Error(Error::kConflict,
+                  "{} was restored for a store of {}, but store.members has {} names; restore "
+                  "again, with all of those in --initial-cluster",
+                  name, log.index, logs.size());
+    }
     plan[name] = with_data.empty() ? proto::StartMember::BOOTSTRAP : proto::StartMember::FROM_LOG;
   }
   return plan;

@@ -18,6 +18,26 @@ Task<> retry(std::function<Task<>()> step) {
   }
 }
 
+// Null if there is none. A member that died as it rejoined has a seat without a name. That cannot
+// be a listed member's, if each of those has a seat at its own address.
+Json seat_to_remove(const std::string& name, const Json& seats, const Members& listed) {
+  Json nameless;
+  size_t seated = 0;
+  for (const Json& seat : seats) {
+    if (seat.value("name", fmt::format("{:x}", number_in(seat, "ID"))) == name) return seat;
+    const bool is_listed = std::ranges::any_of(listed, [&](const auto& member) {
+      return seat.at("peerURLs").at(0) == peer_url(member.second);
+    });
+    seated += is_listed;
+    if (!is_listed && !seat.contains("name")) nameless = seat;
+  }
+  if (nameless.is_null() || seated == listed.size()) return nameless;
+  throw Error(Error::kConflict,
+              "the store has no member {}, but a seat without a name at {}; if that is the one, "
+              "remove it as {:x}",
+              name, nameless.at("peerURLs").dump(), number_in(nameless, "ID"));
+}
+
 }  // namespace
 
 Removal::Removal(SupervisorSettings settings)
@@ -34,7 +54,7 @@ Task<bool> Removal::remove(std::string name) {
                 name);
   }
   co_await check_same_members();
-  const Json entry = co_await entry_of(name);
+  const Json entry = seat_to_remove(name, co_await seats(), settings_.members);
   if (entry.is_null()) co_return false;
 
   proto::DisconnectMember order;
@@ -46,7 +66,8 @@ Task<bool> Removal::remove(std::string name) {
   const std::string request = Json{{"ID", entry.at("ID")}}.dump();
   co_await retry([&]() -> Task<> {
     const auto failure = co_await try_await(etcd_.call("/v3/cluster/member/remove", request));
-    if (!(co_await entry_of(name)).is_null())
+    const auto is_that = [&](const Json& seat) { return seat.at("ID") == entry.at("ID"); };
+    if (std::ranges::any_of(co_await seats(), is_that))
       throw failure.value_or(Error(Error::kUnknown, "the store still lists {}", name));
   });
   co_return true;
@@ -66,14 +87,10 @@ Task<> Removal::check_same_members() {
   }
 }
 
-// Null if there is none. The transaction brings the member that answers up to date.
-Task<Json> Removal::entry_of(std::string name) {
+// The transaction brings the member that answers up to date.
+Task<Json> Removal::seats() {
   co_await etcd_.transact({}, kStepTimeout);
-  const Json list = co_await etcd_.call("/v3/cluster/member/list", "{}");
-  for (const Json& entry : list.at("members")) {
-    if (entry.value("name", fmt::format("{:x}", number_in(entry, "ID"))) == name) co_return entry;
-  }
-  co_return Json();
+  co_return (co_await etcd_.call("/v3/cluster/member/list", "{}")).at("members");
 }
 
 Task<> Removal::disconnect(std::string from, proto::DisconnectMember order) {

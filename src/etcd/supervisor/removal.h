@@ -18,13 +18,13 @@ class Removal {
 
   // Has each supervisor restart its etcd, which ends that host's connections, and then removes its
   // member. Every supervisor must run with `settings.members`, which must lack it. A member that
-  // has never started has no name, and goes by its id in hex. After an Error, it may be repeated.
+  // has never started has no name; its id in hex will do too. After an Error, it may be repeated.
   // Returns false if there is no such member.
   Task<bool> remove(std::string name);
 
  private:
   Task<> check_same_members();
-  Task<nlohmann::json> entry_of(std::string name);
+  Task<nlohmann::json> seats();
   Task<> disconnect(std::string from, proto::DisconnectMember order);
 
   const SupervisorSettings settings_;

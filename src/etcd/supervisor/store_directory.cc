@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/names.h"
 #include "base/units.h"
 #include "etcd/supervisor/database.h"
 
@@ -45,6 +46,12 @@ bool was_put_back(const fs::directory_entry& file) {
   return file.path().extension() == ".wal" &&
          statx(AT_FDCWD, file.path().c_str(), 0, STATX_MTIME | STATX_CTIME, &status) == 0 &&
          since_epoch(status.stx_ctime) > since_epoch(status.stx_mtime) + kMaxRenameDelay;
+}
+
+std::string content_of(const Path& file) { return fs::exists(file) ? read_file(file) : ""; }
+
+std::string lines_of(const std::set<std::string>& names) {
+  return fmt::format("{}\n", fmt::join(names, "\n"));
 }
 
 void make_private_directory(const Path& path) {
@@ -140,14 +147,19 @@ void StoreDirectory::forget_learner() {
   if (fs::remove(etcd() / "learner")) sync_directory(etcd());
 }
 
+// The file holds the list twice, so that damage shows. Version 0.2 wrote it once.
 std::set<std::string> StoreDirectory::voters() const {
-  const std::string text = fs::exists(etcd() / "voters") ? read_file(etcd() / "voters") : "";
-  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+  const std::string text = content_of(etcd() / "voters");
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  std::set<std::string> names(lines.begin(), lines.end());
+  const std::string once = lines_of(names);
+  if (!std::ranges::all_of(names, is_name) || (text != once + once && text != once)) names.clear();
+  return names;
 }
 
 void StoreDirectory::note_voters(const std::set<std::string>& names) {
-  if (names != voters())
-    replace_file(etcd() / "voters", fmt::format("{}\n", fmt::join(names, "\n")));
+  const std::string twice = lines_of(names) + lines_of(names);
+  if (content_of(etcd() / "voters") != twice) replace_file(etcd() / "voters", twice);
 }
 
 std::optional<uint32_t> StoreDirectory::restored_backup() const {
@@ -193,10 +205,9 @@ void StoreDirectory::break_seal(const Seal& seal) {
 
 // A snapshot of the whole disk brings back even the times of its files.
 bool StoreDirectory::was_rolled_back() const {
-  const auto content = [](const Path& path) { return fs::exists(path) ? read_file(path) : ""; };
-  const std::string seal = content(etcd() / "seal");
+  const std::string seal = content_of(etcd() / "seal");
   return seal.empty() || seal == kBrokenSeal ||
-         (!expected_seal_.empty() && seal != content(expected_seal_));
+         (!expected_seal_.empty() && seal != content_of(expected_seal_));
 }
 
 // A copy of the directory that is put back has another inode or another time of birth. A copy that

@@ -45,7 +45,8 @@ class StoreDirectory {
   void note_learner(uint64_t id);
   void forget_learner();
 
-  // The store's voters, as this member last knew them. Empty if they were never noted.
+  // The store's voters, as this member last knew them. Empty if they were never noted, or the
+  // note is damaged.
   std::set<std::string> voters() const;
   void note_voters(const std::set<std::string>& names);
 

@@ -82,7 +82,7 @@ def the_issuer_is_renewed(site, own):
         words = ["req", "-x509", "-config", "/dev/null", "-subj", "/CN=Control"]
         words += ["-key", "control-ca.key", "-CA", "ca.pem", "-CAkey", "ca.key"]
         issuer = own.openssl(*words, "-addext", AUTHORITY)
-        restarts = lambda: [site.log(f"{name}-store").count("stopping etcd") for name in CONTROLS]
+        restarts = lambda: [site.log(f"{name}-store").count("and votes") for name in CONTROLS]
         before = restarts()
         for name in CONTROLS:
             chain, draft = site.folder / name / f"{name}.pem", site.folder / "draft"

@@ -67,6 +67,24 @@ TEST_F(Seal, HoldsIfASupervisorDiesAsItsMemberCatchesUp) {
   EXPECT_TRUE(files.is_current());
 }
 
+TEST(NotedVoters, AreForgottenIfAnyBitFlips) {
+  const Scratch scratch;
+  create_directory(scratch / "etcd");
+  StoreDirectory files(scratch / "", {}, "1");
+  const std::set<std::string> names{"c0", "c1", "c2"};
+  scratch.write("etcd/voters", "c0\nc1\nc2\n");  // as an earlier release wrote them
+  EXPECT_EQ(files.voters(), names);
+  files.note_voters(names);
+  EXPECT_EQ(files.voters(), names);
+  const std::string sound = read_file(scratch / "etcd/voters");
+  for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    std::string damaged = sound;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    scratch.write("etcd/voters", damaged);
+    EXPECT_THAT(files.voters(), testing::IsEmpty()) << bit;
+  }
+}
+
 TEST(TrustedAuthority, IsOnlyTheIssuerOfControlHostsInAWholeChain) {
   const Scratch scratch;
   const net::TlsFiles tls =

@@ -77,6 +77,30 @@ void restore(StoreCluster& cluster, int member, const Path& backup) {
                   fmt::join(peers, ","), peer_url(cluster.members().at(name))));
 }
 
+TEST(Supervisor, MembersOfSeparateStoresAreNotCalledHealthy) {
+  StoreCluster cluster(2);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(2);
+    for (const int member : {0, 1}) {
+      const std::string name = StoreCluster::name(member);
+      cluster.kill(member);
+      cluster.wait_until_disk_is_unused(member);
+      cluster.wipe(member);
+      cluster.start(member, "", {{name, cluster.members().at(name)}});
+    }
+    co_await cluster.healthy(2);
+    // A member that is slow to answer tells nothing.
+    const auto is_separate = [](const Client::MemberHealth& member) {
+      return !member.healthy && member.last_error.find("separate stores") != std::string::npos;
+    };
+    const Time deadline = now() + 60s;
+    while (!std::ranges::all_of(co_await cluster.etcd().roll_call(), is_separate)) {
+      if (now() > deadline) throw Error(Error::kFailed, "they are taken for one store");
+      co_await sleep(100ms);
+    }
+  });
+}
+
 // etcd would start, and each member would go on giving answers of its own.
 TEST(Supervisor, MembersThatWereRestoredFromDifferentBackupsDoNotStart) {
   const Scratch scratch;

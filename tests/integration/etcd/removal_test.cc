@@ -81,6 +81,20 @@ TEST(Supervisor, ARemovedMemberRejoinsOnlyOnceTheOthersListIt) {
   });
 }
 
+// As that of a member which died as it rejoined.
+TEST(Supervisor, ASeatWithoutANameIsRemovedWithItsHost) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    const nlohmann::json seat{{"peerURLs", {"https://" + cluster.address(20011)}},
+                              {"isLearner", true}};
+    while (co_await seats_of(cluster) < 2)
+      co_await try_await(cluster.etcd().call("/v3/cluster/member/add", seat.dump()));
+    co_await remove(cluster, 1, cluster.members());
+    EXPECT_EQ(co_await seats_of(cluster), 1);
+  });
+}
+
 TEST(Supervisor, TwoVotersOutliveARebootAndAnEmptyDisk) {
   StoreCluster cluster(3);
   run([&]() -> Task<> {

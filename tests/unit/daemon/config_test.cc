@@ -4,6 +4,7 @@
 
 #include "ca/authority.h"
 #include "daemon/check.h"
+#include "net/network.h"
 #include "support/scratch.h"
 
 namespace gangway::daemon {
@@ -45,6 +46,42 @@ class ConfigTest : public testing::Test {
 
   Scratch scratch_;
 };
+
+TEST_F(ConfigTest, ACheckFindsACertificateThatPeersWouldRefuse) {
+  const ca::Authority authority(scratch_ / "pki");
+  const net::Identity holder{"c1", net::Identity::Role::kControl};
+  const auto check = [&](const char* from, const char* to) {
+    return [=, this] {
+      const Config config = read(absl::StrReplaceAll(kControl, {{from, to}}));
+      check_references(scratch_ / "d.toml", config);
+    };
+  };
+  authority.issue(holder, {"10.0.0.1", "c1.example", "fd00::1"});
+  for (const char* address : {"10.0.0.1:7379", "c1.example:7379", "[fd00::1]:7379"})
+    EXPECT_NO_THROW(check("10.0.0.1:7379", address)()) << address;
+  for (const char* address : {"10.0.0.2:7379", "c1:7379"})
+    EXPECT_THAT(check("10.0.0.1:7379", address), Fails(Error::kInvalid, "is not for"));
+  ca::Authority::create(scratch_ / "other");
+  EXPECT_THAT(check("pki/ca.pem", "other/ca.pem"), Fails(Error::kInvalid, "not valid under"));
+  authority.revoke("c1");
+  EXPECT_THAT(check("key =", "revoked = \"pki/revoked.pem\", key ="),
+              Fails(Error::kInvalid, "was revoked"));
+}
+
+TEST_F(ConfigTest, AHostsCertificateMustNameARack) {
+  const std::string command = fmt::format(
+      "cd {} && openssl req -x509 -config /dev/null -subj /OU=host/CN=h1 -key h1.key -CA ca.pem "
+      "-CAkey ca.key -out h1.pem",
+      (scratch_ / "pki").string());
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  expect_refused(kHost, "rack = \"r1\"", "", "names no rack");
+}
+
+// Bad input would tell systemd not to start the daemon again. The resolver rejects this name
+// itself.
+TEST(ParseAddress, AFailedLookupIsNoBadInput) {
+  EXPECT_THAT([] { net::parse_address("no..name:7420"); }, Fails(Error::kUnknown, "looking up"));
+}
 
 TEST_F(ConfigTest, ACheckFindsSettingsThatNameNothing) {
   const std::string good = std::string(kHost) + R"toml([guests]

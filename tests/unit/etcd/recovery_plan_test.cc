@@ -68,6 +68,14 @@ TEST(Revival, AMemberThatKeepsDyingIsPassedOverOnlyIfAnotherLogReachesAsFar) {
   EXPECT_EQ(plan_recovery(3, behind, {"a"}, 0), others);
 }
 
+TEST(Revival, StartsNoBackupThatWasRestoredForOtherMembers) {
+  const LogEnd alone{.term = 1, .index = 1, .has_records = true};
+  const LogEnd of_three{.term = 1, .index = 3, .has_records = true};
+  EXPECT_THROW(plan_recovery(3, {{"a", alone}, {"b", alone}, {"c", alone}}, {}, 0), Error);
+  EXPECT_THROW(plan_recovery(3, {{"a", of_three}, {"b", of_three}, {"c", alone}}, {}, 0), Error);
+  EXPECT_NO_THROW(plan_recovery(1, {{"a", alone}}, {}, 0));
+}
+
 TEST(Revival, NeverFoundsAStoreOverData) {
   const LogEnd restored{.term = 1, .index = 3, .has_records = true};
   const LogEnd without_log{.has_records = true};

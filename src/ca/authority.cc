@@ -136,6 +136,15 @@ void add_extension(X509* certificate, int kind, const std::string& text) {
   require(X509_add_ext(certificate, extension.get(), -1));
 }
 
+// By its hash, as other tools do. An authority that they renew must keep that name, or all that it
+// has signed becomes invalid.
+void name_own_key(X509* certificate) {
+  std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
+  require(X509_pubkey_digest(certificate, EVP_sha1(), hash.data(), nullptr));
+  add_extension(certificate, NID_subject_key_identifier,
+                fmt::format("{:02x}", fmt::join(hash, "")));
+}
+
 // Strict clients, such as Python from 3.13 on, want a certificate to name its issuer's key. An
 // authority of an earlier release has no such name.
 void name_issuers_key(X509* certificate, X509* issuer) {
@@ -247,7 +256,7 @@ Authority::Signer Authority::make_signer(const Path& directory, const std::strin
                  fmt::format("gangway-{:08x}", static_cast<uint32_t>(random_id())));
   add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE");
   add_extension(certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
-  add_extension(certificate, NID_subject_key_identifier, fmt::format("{:016x}", random_id()));
+  name_own_key(certificate);
   const Signer& signer = parent != nullptr ? *parent : made;
   sign(certificate, signer.certificate.get(), signer.key.get());
   replace_file(directory / (name + ".pem"), to_pem(PEM_write_bio_X509, certificate), 0644);

@@ -73,7 +73,7 @@ TEST(Supervisor, EachMemberRestartsForARenewedIssuer) {
     co_await cluster.healthy(3);
     const StateIds before = co_await serving_states(network, cluster.members());
     openssl(certs, "x509 -x509toreq -in control-ca.pem -key control-ca.key -out request.pem");
-    replace_file(certs / "extensions", "basicConstraints=CA:TRUE\nsubjectKeyIdentifier=none\n");
+    replace_file(certs / "extensions", "basicConstraints=CA:TRUE\nsubjectKeyIdentifier=hash\n");
     openssl(
         certs,
         "x509 -req -in request.pem -extfile extensions -CA ca.pem -CAkey ca.key -out renewed.pem");

@@ -142,7 +142,7 @@ Beyond these limits, a host's requests wait or are refused.
 ## How a revoked member is cut off
 
 etcd checks the revocation list only as it accepts a connection. So each supervisor keeps the certificates that the others have shown it, in `store/shown.pem`.
-When one of those is revoked, it restarts its etcd, which ends all connections. While a member's latest is revoked, etcd trusts only the other members' own certificates, and not their authority.
+Any revocation [ends all of etcd's connections](store-trust.md). While a member's latest is revoked, etcd is restarted to trust only the other members' own certificates, and not their authority.
 The same holds for a member that has never shown one, if the list has any entry. No record or seat changes, so a new certificate lets the member in again, even if the store has no majority.
 
 ## How hosts recognise a wrong store

@@ -13,7 +13,7 @@ Both earlier tries changed etcd's members, which takes a majority to undo, and s
 Each supervisor decides alone, from its own list and the certificates that it has been shown. To Raft and to recovery the revoked member is one that is cut off, which both already handle.
 The list names those who may stay, so a member gains nothing by hiding its certificate. Members' certificates are pinned only while one is shut out. Otherwise each rotation would need a restart.
 
-**The cost.**
+**The cost**, before [a later change](store-trust.md) did away with the restarts for a superseded certificate.
 
 - The honest members restart together, about 2 s after they get the list, and the store stops for an election. Of three, both are then needed.
 - Revoking a control host's superseded certificate restarts each member in turn, 4 s apart. So does letting a member in again. A leader first hands its lead on.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/recovery_plan.h"
@@ -145,7 +147,11 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   std::map<std::string, LogEnd> logs;
   std::map<std::string, proto::SeenHistory> histories;
   KnownVoters voters;
-  for (const auto& [name, state] : peers) {
+  // Those that run come last, so that a member with a broken disk fails before they are halted.
+  const auto keys = std::views::keys(peers);
+  std::vector<std::string> names(keys.begin(), keys.end());
+  std::ranges::sort(names, {}, [&](const auto& name) { return peers.at(name).running(); });
+  for (const std::string& name : names) {
     const auto halted =
         co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
     state_ids[name] = halted.state_id();

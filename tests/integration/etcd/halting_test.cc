@@ -25,6 +25,22 @@ TEST(Supervisor, ARevokedMemberDoesNotCountWhileItsConnectionLasts) {
   });
 }
 
+// As with a disk that has turned read-only.
+TEST(Supervisor, TwoMembersServeAgainBesideOneThatCannotBeHalted) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.put("key", "kept");
+    cluster.kill(1);
+    cluster.cut_power(2);
+    create_directory(cluster.disk(2) / "store/etcd/learner");  // which it cannot read
+    cluster.start(2);
+    co_await sleep(7s);  // an outage that is longer than the time for an election
+    cluster.start(1);
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
+  });
+}
+
 // As after an --abandon, etcd has fewer voters here than store.members has names.
 TEST(Supervisor, AStoreOfOneStartsAgainBesideTwoNewMembers) {
   StoreCluster cluster(3);

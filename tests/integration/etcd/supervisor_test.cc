@@ -120,7 +120,8 @@ TEST(Supervisor, ReplacesADamagedDatabase) {
     co_await cluster.healthy(3);
     const std::string first = co_await identity_of(cluster, 0);
     const std::string value = "a value that is nowhere else";
-    co_await cluster.put("key", value);
+    // A slow request is sent twice, and a late copy must not write a sound record over this one.
+    co_await cluster.etcd().transact({.expect = {{"key", 0}}, .writes = {{"key", value}}}, 60s);
     const Path database = cluster.disk(0) / "store/etcd/member/snap/db";
     // etcd writes its database a while later, and may move a record whenever it does.
     while (read_file(database).find(value) == std::string::npos) co_await sleep(20ms);

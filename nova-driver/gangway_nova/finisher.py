@@ -21,6 +21,7 @@ from .records import settle
 _POLL_SECONDS = 1
 _POLLS_PER_SEARCH = 30  # each search is a query of Nova's database
 _POLLS_PER_SWEEP = 5
+_OUTAGE_SECONDS = 3600
 _UNLIMITED_WITHOUT_EVENTLET = 5  # what Nova then makes of a limit of 0
 
 
@@ -120,4 +121,10 @@ class Finisher:
                 )  # only disconnects them
                 self._driver.unplug_vifs(instance, instance.get_network_info())
         status = "completed" if outcome == "moved" else "error"
-        settle(self._manager, uuid, migration, status)
+        # If Nova's conductor has failed it, the service that was down then may still be.
+        is_scheduled = all(each.dest_compute for each in history.find_migrations(uuid=migration))
+        persist(
+            f"settle the records of {uuid}",
+            lambda: settle(self._manager, uuid, migration, status),
+            0 if is_scheduled else _OUTAGE_SECONDS,
+        )

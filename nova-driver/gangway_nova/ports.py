@@ -1,15 +1,28 @@
-"""Removes the bindings that a migration has left on ports whose instance has been deleted."""
+"""Finds an instance's own ports, and frees those that a deleted instance has left bound."""
 
 from collections.abc import Iterable
 from typing import Any
 
 from nova import context as contexts
+from nova import objects
 from nova.network import neutron
 
 from . import history
+from .refusals import skipped_if_refused
 
 _HOST = "binding:host_id"  # the active binding's, but as a filter it matches inactive ones too
 _BORROWER = "compute:gangway"  # Neutron deletes a binding only if its port has such an owner
+
+
+def own_ports(client: Any, instance: objects.Instance) -> list[str]:
+    """Any tenant can make a port that names the instance as its device."""
+    attached = {vif["id"] for vif in instance.get_network_info()}
+    return [
+        port["id"]
+        for port in client.list_ports(device_id=instance.uuid)["ports"]
+        if port["device_owner"].startswith("compute:")
+        if port["id"] in attached or port["tenant_id"] == instance.project_id
+    ]
 
 
 def _may_need(port: dict[str, Any], host: str) -> bool:
@@ -42,6 +55,8 @@ def free_ports(hosts: Iterable[str]) -> None:
                 give(port, _BORROWER)
             elif _may_need(port, host):
                 continue
-            client.delete_port_binding(port["id"], host)
+            with skipped_if_refused(f"port {port['id']}"):
+                client.delete_port_binding(port["id"], host)
     for port in client.list_ports(device_owner=_BORROWER)["ports"]:
-        give(port, "")
+        with skipped_if_refused(f"port {port['id']}"):
+            give(port, "")

@@ -8,8 +8,10 @@ then changes only what it has read. However late it acts, it touches nothing of 
 """
 
 import contextlib
+import logging
 from typing import Any
 
+from nova import availability_zones
 from nova import context as contexts
 from nova import exception, objects, utils
 from nova.compute import power_state, task_states, vm_states
@@ -22,13 +24,16 @@ from oslo_utils import timeutils
 
 from . import history
 from .events import PORT_DELETED
-from .ports import free_ports
+from .ports import free_ports, own_ports
+from .refusals import skipped_if_refused
 
 # These tasks change the same records.
 _RIVAL_TASKS = ("rebuild", "shelving")
 _NOT_BEGUN = ("accepted", "pre-migrating", "migrating")  # its source can still refuse it
 _STATE_BY_POWER = {power_state.RUNNING: vm_states.ACTIVE, power_state.PAUSED: vm_states.PAUSED}
 _CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
+
+_log = logging.getLogger(__name__)
 
 
 class _Overtaken(Exception):
@@ -63,7 +68,7 @@ class Records:
             raise exception.MigrationError(reason="Nova's conductor may still bind its ports")
         with contextlib.suppress(_Overtaken):
             self._check_is_latest(instance)
-            was_evacuated = any(each.status not in history.EVACUATING for each in self._later())
+            was_evacuated = any(each.status not in history.EVACUATING for each in self.later())
             has_new_home = was_evacuated or history.is_launched_after(instance, migration)
             has_moved = status == "completed" and instance.host in self._ends() and not has_new_home
             home = migration.dest_compute if has_moved else instance.host
@@ -71,6 +76,8 @@ class Records:
             self._bind_ports(instance, home)
             self._attach_volumes(instance, home)
             self._allocate(instance, home, node)
+            if has_moved:
+                self._name_zone(instance, home)
             self._place(instance, home, node)
             self._undo_error(instance)
         self._close(status)
@@ -78,7 +85,7 @@ class Records:
     def erase(self, status: str) -> None:
         """Removes what the migration holds for a deleted instance. Nova's deletion leaves that."""
         for attachment in self._attachments():
-            self._manager.volume_api.attachment_delete(self._context, attachment.id)
+            self._delete_attachment(attachment.id)
         self._close(status)
         # Last, since a rollback may just have given the migration's allocation to the instance.
         self._placement.delete_allocation_for_instance(self._context, self._uuid, force=True)
@@ -96,7 +103,8 @@ class Records:
             self._placement.get_allocs_for_consumer(self._context, migration.uuid)["allocations"]
         )
 
-    def _later(self) -> list[objects.Migration]:
+    def later(self) -> list[objects.Migration]:
+        """The instance's later migrations, but for those that have failed or must fail."""
         return [
             each
             for each in history.later_than(self._migration)
@@ -113,7 +121,7 @@ class Records:
     def _check_is_latest(self, instance: objects.Instance) -> None:
         now = history.find_instance(self._context, self._uuid)
         # An evacuation leaves an earlier migration's records as they are.
-        later = self._later()
+        later = self.later()
         is_shelved = now and (not now.host or now.vm_state == vm_states.SHELVED_OFFLOADED)
         if is_shelved or any(each.migration_type != "evacuation" for each in later):
             raise _Overtaken
@@ -127,23 +135,22 @@ class Records:
 
     def _bind_ports(self, instance: objects.Instance, home: str) -> None:
         client = neutron.get_client(self._context, admin=True)
-        ports = client.list_ports(device_id=self._uuid)["ports"]
-        bindings = [
-            (p["id"], b)
-            for p in ports
-            for b in client.get(client.port_bindings_path % p["id"])["bindings"]
-        ]
+        bindings: dict[str, list[Any]] = {}
+        for port in own_ports(client, instance):
+            with skipped_if_refused(f"port {port}"):
+                bindings[port] = client.get(client.port_bindings_path % port)["bindings"]
         self._check_is_latest(instance)
-        # First, since Neutron activates no binding of a port that has lost its active one.
-        for port, binding in bindings:
-            if binding["host"] == home and binding["status"] != "ACTIVE":
-                client.activate_port_binding(port, home)
-        for port, binding in bindings:
-            if binding["host"] in self._ends() - {home}:
-                client.delete_port_binding(port, binding["host"])
+        for port, its_own in bindings.items():
+            with skipped_if_refused(f"port {port}"):
+                # First, since Neutron activates no binding of a port that has lost its active one.
+                if any(each["host"] == home and each["status"] != "ACTIVE" for each in its_own):
+                    client.activate_port_binding(port, home)
+                for host in {each["host"] for each in its_own} & self._ends() - {home}:
+                    client.delete_port_binding(port, host)
         network, at_home = self._manager.network_api, instance.obj_clone()
         at_home.host = home
-        if any(b["host"] == home and "migrating_to" in (b["profile"] or {}) for _, b in bindings):
+        profiles = [b["profile"] for each in bindings.values() for b in each if b["host"] == home]
+        if any("migrating_to" in (each or {}) for each in profiles):
             network.setup_networks_on_host(self._context, at_home, home, teardown=True)
         if instance.host != home:
             network.get_instance_nw_info(self._context, at_home)  # renews Nova's copy
@@ -154,22 +161,33 @@ class Records:
         return [a for a in client.attachments.list(search_opts=options) if a.instance == self._uuid]
 
     def _attach_volumes(self, instance: objects.Instance, home: str) -> None:
-        context, volumes = self._context, self._manager.volume_api
         mappings = [each for each in instance.get_bdms() if each.is_volume and each.attachment_id]
         attachments = self._attachments() if mappings else []
         for mapping in mappings:
             ours = {each.id for each in attachments if each.volume_id == mapping.volume_id}
-            details = cinder.cinderclient(context).volumes.get(mapping.volume_id).attachments
-            self._check_is_latest(instance)
-            if all(each.attachment_id != mapping.attachment_id for each in instance.get_bdms()):
-                raise exception.MigrationError(reason="its volumes have changed meanwhile")
-            at_home = ours & {a["attachment_id"] for a in details if a["host_name"] == home}
-            if at_home and mapping.attachment_id not in at_home:
-                mapping.attachment_id = min(at_home)
-                volume = block_device.convert_volume(mapping)
-                volume.refresh_connection_info(context, instance, volumes, self._manager.driver)
-            for spare in ours - {mapping.attachment_id} if at_home else ():
-                volumes.attachment_delete(context, spare)
+            with skipped_if_refused(f"volume {mapping.volume_id}"):
+                self._attach_volume(instance, home, mapping, ours)
+
+    def _attach_volume(
+        self, instance: objects.Instance, home: str, mapping: Any, ours: set[str]
+    ) -> None:
+        """`ours` are the instance's attachments of that volume."""
+        context, volumes = self._context, self._manager.volume_api
+        details = cinder.cinderclient(context).volumes.get(mapping.volume_id).attachments
+        self._check_is_latest(instance)
+        if all(each.attachment_id != mapping.attachment_id for each in instance.get_bdms()):
+            raise exception.MigrationError(reason="its volumes have changed meanwhile")
+        at_home = ours & {a["attachment_id"] for a in details if a["host_name"] == home}
+        if at_home and mapping.attachment_id not in at_home:
+            mapping.attachment_id = min(at_home)
+            volume = block_device.convert_volume(mapping)
+            volume.refresh_connection_info(context, instance, volumes, self._manager.driver)
+        for spare in ours - {mapping.attachment_id} if at_home else ():
+            self._delete_attachment(spare)
+
+    def _delete_attachment(self, attachment: str) -> None:
+        with skipped_if_refused(f"attachment {attachment}"):
+            self._manager.volume_api.attachment_delete(self._context, attachment)
 
     def _allocate(self, instance: objects.Instance, home: str, node: str) -> None:
         """The migration holds the source's share, and the instance the destination's."""
@@ -180,7 +198,7 @@ class Records:
         # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
         if not wanted:
             root, wanted = self._node(home, node).uuid, own["allocations"]
-            if not self._later():  # a migration that was refused has left a share on its host
+            if not self.later():  # a migration that was refused has left a share on its host
                 wanted = {
                     uuid: share
                     for uuid, share in wanted.items()
@@ -236,6 +254,21 @@ class Records:
             self._manager.compute_rpcapi.terminate_instance(
                 self._context, instance, instance.get_bdms()
             )
+
+    def _name_zone(self, instance: objects.Instance, home: str) -> None:
+        """Nova's conductor sends the new zone as an unsaved field, which each new read loses."""
+        try:
+            zone = availability_zones.get_host_availability_zone(self._context, home)
+        except Exception as error:
+            if getattr(error, "exc_type", "") != "CantStartEngineError":
+                raise
+            return _log.warning(
+                "%s keeps its zone: its cell may not read the aggregates", self._uuid
+            )
+        if instance.availability_zone != zone:
+            self._check_is_latest(instance)
+            instance.availability_zone = zone
+            instance.save()
 
     def _undo_error(self, instance: objects.Instance) -> None:
         """Nova's conductor sets that state if the migration fails there, but touches no guest."""

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+from .notes import exists, names_in
+
 VERSION = 1
 REQUEST_ID_PREFIX = "req-67616e67-7761-8079-8000-"  # of Gangway's calls to Nova
 _CALL_SECONDS = 60  # gangwayd's slowest answer takes 10
@@ -33,7 +35,7 @@ def persist(what: str, work: Callable[[], _T], seconds: float = float("inf")) ->
         try:
             return work()
         except Exception as error:
-            if time.monotonic() > deadline:
+            if time.monotonic() >= deadline:
                 raise
             _log.warning("Will try again to %s, after %r", what, error)
         time.sleep(rest)
@@ -60,10 +62,15 @@ class Agent:
 
     def has_claimed(self, instance: str) -> bool:
         """Whether Gangway has asked Nova to move it. This needs no running gangwayd."""
-        return (self.directory / "claims" / instance).exists()
+        return exists(self.directory / "claims" / instance)
 
     def claimed(self) -> list[str]:
-        return [file.name for file in self.directory.glob("claims/*")]
+        return names_in(self.directory / "claims")
+
+    def is_moving_here(self, instance: str) -> bool:
+        """Whether this host is an end of a move that it has not settled. This needs no store."""
+        reply = self.call("wait", instance=instance, migration="any", seen="")
+        return reply["state"] in ("pending", "arrived")
 
 
 @dataclass(frozen=True)

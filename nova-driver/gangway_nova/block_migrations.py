@@ -7,33 +7,34 @@ them at the destination, and deletes none at either end: see folders.py.
 import contextlib
 import functools
 import logging
-import os
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
+from nova.compute import task_states
 from nova.compute.manager import ComputeManager
 from nova.conf import CONF
 from nova.virt.libvirt.utils import fetch_raw_image, get_instance_path
 
-from . import history
+from . import steps
 from .agent import REQUEST_ID_PREFIX, Agent, AgentError, persist
 from .blanks import merge_blank_bases
-from .departure import Departure
+from .departure import Departure, logging_failure
 from .folders import (
     OWN_PREFIX,
     FolderInUse,
     FoldersInMoves,
-    names_in,
     remove_folder,
     rescue_spare_copies,
 )
-from .notes import Notes
+from .notes import Notes, exists, names_in
 
 _OF_FILES = ("default", "qcow2", "flat", "raw")  # Nova's images_type
 _SETTLING_SECONDS = 20  # for the last attempt to leave its folder
+_ANSWER_SECONDS = 30  # for gangwayd to restart
+_ROLLBACK = "rollback_live_migration_at_destination"
 
 _log = logging.getLogger(__name__)
 
@@ -68,7 +69,7 @@ class BlockMigrations:
         wrap(self._manager, "_rollback_live_migration", self._roll_back)
         wrap(self._driver, "delete_instance_files", self._delete_files)
         wrap(self._driver, "manage_image_cache", self._clean_image_cache)
-        wrap(self._driver, "rollback_live_migration_at_destination", self._roll_back_here)
+        wrap(self._driver, _ROLLBACK, self._roll_back_here)
 
     def _clean_image_cache(
         self,
@@ -130,22 +131,35 @@ class BlockMigrations:
         **named: Any,
     ) -> None:
         """As on shared storage. The destination removes its folder itself, once that is safe."""
-        if _is_gangways(context) or self._departures_of(instance.uuid):
-            if not _shares_folder(migrate_data):
+        if not _shares_folder(migrate_data):
+            if _is_gangways(context) or self._departures_of(instance.uuid):
                 migrate_data.is_shared_instance_path = migrate_data.is_shared_block_storage = True
+            else:  # Nova leaves this to the destination, which ignores a message that comes late
+                with logging_failure(f"delete the bindings of {instance.uuid} on {dest}"):
+                    network = self._manager.network_api
+                    network.setup_networks_on_host(context, instance, host=dest, teardown=True)
         novas_own(context, instance, dest, migrate_data, *rest, **named)
 
     def _delete_files(self, novas_own: Callable[..., bool], instance: objects.Instance) -> bool:
-        """A deletion or an evacuation that has waited for a move's outcome may take the disks."""
-        if all(each.may_move for each in self._departures_of(instance.uuid)):
-            rescue_spare_copies(Path(get_instance_path(instance)))
-            return novas_own(instance)
+        """A deletion or an evacuation that has waited for a move's outcome may take the disks.
+
+        Nova's own migration needs no gangwayd to delete a folder in which Gangway has no part.
+        """
+        folder, departures = Path(get_instance_path(instance)), self._departures_of(instance.uuid)
+        is_deleted = instance.deleted or instance.task_state == task_states.DELETING
         try:
-            remove_folder(Path(get_instance_path(instance)))
-        except (FolderInUse, OSError) as error:
+            keeps_disks = not all(each.may_move for each in departures)
+            if not is_deleted and (departures or self.folders.is_involved(instance)):
+                self.folders.require_settled(instance.uuid)
+                keeps_disks |= self.folders.has_received_disks(instance)
+            if keeps_disks:
+                remove_folder(folder)
+                return True
+            rescue_spare_copies(folder)
+        except (FolderInUse, AgentError, OSError) as error:
             _log.error("The files of %s are not removed: %s", instance.uuid, error)
             return False
-        return True
+        return novas_own(instance)
 
     # ---- At the destination
 
@@ -157,21 +171,34 @@ class BlockMigrations:
         *rest: Any,
         **named: Any,
     ) -> None:
-        """After Nova's own migration. It deletes even the folder that has made it fail."""
+        """After Nova's own migration. It deletes the domain, and even a folder that was there before.
+
+        The gate has let it pass, but Neutron may have held it up since.
+        """
+        arguments = named | {"instance": instance}
         with self.folders.locked(instance.uuid):
-            if not _shares_folder(named.get("migrate_data")) and self._is_in_use(instance):
-                _log.warning("The rollback leaves the files of %s alone", instance.uuid)
+            try:
+                ask = functools.partial(self._why_in_use, context, arguments)
+                reason = persist(f"ask about the files of {instance.uuid}", ask, _ANSWER_SECONDS)
+            except Exception as error:
+                reason = str(error)
+            if reason:
+                _log.error("The rollback leaves the files of %s alone: %s", instance.uuid, reason)
             else:
                 novas_own(context, instance, *rest, **named)
 
-    def _is_in_use(self, instance: objects.Instance) -> bool:
-        names = names_in(Path(get_instance_path(instance)))
-        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
-        return (
-            instance.uuid in self.folders.instances()
-            or any(name.startswith(OWN_PREFIX) for name in names)
-            or bool(now and now.host == self._manager.host)
-        )
+    def _why_in_use(self, context: contexts.RequestContext, arguments: dict[str, Any]) -> str:
+        instance = arguments["instance"]
+        if not _shares_folder(arguments.get("migrate_data")):
+            names = names_in(Path(get_instance_path(instance)))
+            if self.folders.is_involved(instance) or any(n.startswith(OWN_PREFIX) for n in names):
+                return "a move of Gangway's has used its folder"
+            try:
+                self.folders.require_settled(instance.uuid)
+                self.folders.require_no_move(instance.uuid, instance.host)
+            except FolderInUse as error:
+                return str(error)
+        return steps.why_late(self._manager, _ROLLBACK, context, arguments)
 
     @contextlib.contextmanager
     def preparing(
@@ -191,7 +218,7 @@ class BlockMigrations:
             yield
             return
         with self.folders.locked(instance.uuid):
-            if not os.path.lexists(get_instance_path(instance)):  # or it is somebody else's
+            if not exists(Path(get_instance_path(instance))):  # or it is somebody else's
                 self.folders.add(instance, migration)
             if data.block_migration:
                 yield from self._prepare_without_disks(context, instance, data)

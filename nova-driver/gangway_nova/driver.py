@@ -19,7 +19,7 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.utils import get_instance_path
 from oslo_config import cfg
 
-from . import history, peers, threads
+from . import history, peers, steps, threads
 from .admission import Admission
 from .agent import REQUEST_ID_PREFIX, Agent, AgentError, Claim, persist
 from .block_migrations import BlockMigrations
@@ -124,6 +124,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
     def _resume(self, departure: Departure, is_noted: bool, init: Callable[..., None]) -> None:
         context = contexts.get_admin_context()
         uuid, outcome = departure.claim.instance, "unknown"
+        steps.stamp(context, uuid, departure.claim.migration)
         if is_noted:
             outcome = persist(
                 f"learn the outcome of {uuid}", lambda: departure.outcome_after_restart(context)
@@ -155,6 +156,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         data: Any,
     ) -> None:
         """Surrounds the manager's whole migration, whose preparation a driver does not see."""
+        steps.stamp(context, instance.uuid, migration.uuid)
         if not self._agent.has_claimed(instance.uuid):
             return novas_own(context, dest, instance, block_migration, migration, data)
         claim = Claim(self._agent, instance.uuid, migration.uuid)

@@ -7,7 +7,6 @@ deleted. gangwayd takes their names from a loser's disks, so a folder that still
 import contextlib
 import json
 import logging
-import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,7 +19,7 @@ from oslo_concurrency import lockutils
 from . import history
 from .agent import Agent
 from .departure import logging_failure
-from .notes import Notes, sync
+from .notes import Notes, exists, names_in, sync
 
 OWN_PREFIX = ".gangway"  # see src/disks/custody.h for these two
 _SET_ASIDE = (".old", ".kept", ".hint")
@@ -34,10 +33,6 @@ _log = logging.getLogger(__name__)
 
 class FolderInUse(Exception):
     """It has a disk that may be the instance's only one, or whose move has not been settled."""
-
-
-def names_in(folder: Path) -> list[str]:
-    return os.listdir(folder) if folder.exists() else []
 
 
 def _is_spare(name: str) -> bool:
@@ -57,7 +52,7 @@ def rescue_spare_copies(folder: Path) -> None:
 
 
 def remove_folder(folder: Path) -> None:
-    if not folder.exists():
+    if not exists(folder):
         return
     names = [name for name in names_in(folder) if not _is_spare(name)]
     for name in names:
@@ -95,6 +90,34 @@ class FoldersInMoves:
 
     def instances(self) -> list[str]:
         return [json.loads(note)[0] for note in self._notes.all()]
+
+    def is_involved(self, instance: objects.Instance) -> bool:
+        """Whether Gangway has a part in its folder. This needs no running gangwayd."""
+        names = names_in(Path(get_instance_path(instance)))
+        return (
+            instance.uuid in self.instances()
+            or self._agent.has_claimed(instance.uuid)
+            or any(name.startswith(OWN_PREFIX) and not _is_spare(name) for name in names)
+        )
+
+    def require_settled(self, uuid: str) -> None:
+        """Asks gangwayd about this host. Raises AgentError without an answer."""
+        if self._agent.is_moving_here(uuid):
+            raise FolderInUse(f"this host has not settled a move of {uuid}")
+
+    def require_no_move(self, uuid: str, host: str) -> None:
+        """Asks the ledger about an instance that Nova has on `host`. Likewise."""
+        if not self._agent.call("may_start", instance=uuid, host=host)["allowed"]:
+            raise FolderInUse(f"Gangway has not ended a move of {uuid}")
+
+    def has_received_disks(self, instance: objects.Instance) -> bool:
+        """Whether a move has brought disks here that Nova does not know of."""
+        noted = [note[1] for note in map(json.loads, self._notes.all()) if note[0] == instance.uuid]
+        return bool(self.disks_of(instance)) and any(
+            each.dest_compute == self._manager.host
+            for migration in noted
+            for each in history.find_migrations(uuid=migration)
+        )
 
     def disks_of(self, instance: objects.Instance) -> str:
         """What a move has brought here of an instance that Nova has on another host.
@@ -136,15 +159,15 @@ class FoldersInMoves:
         )
 
     def _remove(self, uuid: str, folder: Path) -> None:
-        if not folder.exists():
+        if not exists(folder):
             return self._notes.drop(uuid)
         if self._agent.has_claimed(uuid):
             raise FolderInUse(f"{folder} stays, since this host has not ended its migration")
         here = self._manager.host
         instance = history.find_instance(contexts.get_admin_context(), uuid)
         if not instance or instance.host != here:
-            if not self._agent.call("may_start", instance=uuid, host=here)["allowed"]:
-                raise FolderInUse(f"{folder} stays, since Gangway is moving its instance")
+            self.require_settled(uuid)
+            self.require_no_move(uuid, here)
             if uuid in self._manager.driver.list_instance_uuids():
                 raise FolderInUse(f"{folder} stays, since libvirt has its domain")
             remove_folder(folder)

@@ -14,9 +14,10 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
+from nova.compute import task_states, vm_states
 from nova.compute.manager import ComputeManager
 
-from . import entries, events, history, peers
+from . import entries, events, history, peers, steps
 from .agent import Agent, AgentError, persist
 from .departure import logging_failure
 from .orders import Order, WaitingOrders
@@ -48,6 +49,7 @@ class Gate:
     waiting: WaitingOrders
     # The instance of each order that waits or runs.
     busy: SharedList[str] = field(default_factory=SharedList)
+    _held: SharedList[tuple[str, str, str | None]] = field(default_factory=SharedList)
     _reporting: threading.Lock = field(default_factory=threading.Lock)
 
     def install(self) -> None:
@@ -55,10 +57,10 @@ class Gate:
         for name in [*entries.ORDERS, *entries.CALLS, events.ORDER]:
             if hasattr(self.manager, name):
                 self._guard(name, self._follow_guest)
-        for name in entries.UNDOINGS:
-            self._guard(name, self._undo)
-        self._guard("live_migration", self._begin_migration)
-        self._guard("pre_live_migration", self._prepare)
+        for name in entries.STEPS:
+            self._guard(
+                name, self._begin_migration if name == "live_migration" else self._take_step
+            )
         # Driver checks for resize_instance, since Nova rolls that back only from within.
         self._guard("resize_instance", self._begin_cold_migration)
         self._guard("prep_snapshot_based_resize_at_source", self._leave_cell)
@@ -129,12 +131,22 @@ class Gate:
             return order.carry_out()  # an evacuation, which Driver checks
         if order.name == "detach_interface":
             self._keep_clear_of_scheduler(instance.uuid)
-        was_moving = self._wait(order, instance)
-        now = history.find_instance(order.context, instance.uuid)
+        # Each order that waits holds one of nova-compute's few threads.
+        kind = instance.uuid, order.name, order.arguments.get("reboot_type")
+        if order.name in entries.REPEATABLE and kind in self._held:
+            return _log.info(
+                "Dropping %s of %s, which is already waiting", order.name, instance.uuid
+            )
+        self._held.append(kind)
+        try:
+            was_moving = self._wait(order, instance)
+        finally:
+            self._held.discard(kind)
+        now = _find(order.context, instance.uuid)
         if not now or not now.host or (now.host == instance.host and not was_moving):
             return order.carry_out()
         # Its host, or the attachments of its volumes, have changed.
-        renewed = {"instance": now, "bdms": now.get_bdms()}
+        renewed = {"instance": now, "bdms": persist("list its volumes", now.get_bdms)}
         renewed |= {"block_device_info": None, "scheduled_node": None}
         order.arguments.update({key: renewed[key] for key in renewed.keys() & order.arguments})
         if now.host == self.manager.host:
@@ -144,32 +156,69 @@ class Gate:
         send = there.call if order.name in entries.CALLS else there.cast
         return send(order.context, order.name, **order.arguments)
 
-    def _is_home(self, instance: objects.Instance) -> bool:
-        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
-        evacuations = history.evacuations(instance_uuid=instance.uuid)
-        return self.manager.host in [now and now.host, *(each.dest_compute for each in evacuations)]
+    def _why_late(self, order: _Order) -> str:
+        reason = persist(
+            f"check {order.name}",
+            lambda: steps.why_late(self.manager, order.name, order.context, order.arguments),
+        )
+        if reason:
+            _log.warning(
+                "Ignoring %s of %s: %s", order.name, order.arguments["instance"].uuid, reason
+            )
+        return reason
 
-    def _undo(self, order: _Order, instance: objects.Instance) -> Any:
-        return None if self._is_home(instance) else order.carry_out()
-
-    def _prepare(self, order: _Order, instance: objects.Instance) -> Any:
-        if self._is_home(instance):
-            raise exception.MigrationError(reason="the instance has come here in another way")
-        return order.carry_out()
+    def _take_step(self, order: _Order, instance: objects.Instance) -> Any:
+        if order.name == "remove_volume_connection" and instance.host == self.manager.host:
+            now = _find(order.context, instance.uuid)  # it is nova-manage's, and no migration's
+            return order.carry_out() if now and now.host == instance.host else None
+        if not (reason := self._why_late(order)):
+            return order.carry_out()
+        if order.name in entries.ADVANCES:
+            raise exception.MigrationPreCheckError(reason=reason)
+        return None
 
     def _begin_migration(self, order: _Order, instance: objects.Instance) -> None:
-        """A host that was off finds its old orders in the queue, and Nova would reopen them."""
         migration = order.arguments["migration"].uuid
-        if all(each.status in history.FAILED for each in history.find_migrations(uuid=migration)):
-            return _log.warning("Ignoring an order to migrate %s, which has ended", instance.uuid)
-        self._wait(order, instance)
-        if Records(self.manager, instance.uuid, migration).has_crossed_a_move():
-            return self._write_off(instance, migration)
-        order.carry_out()
+        is_late = self._why_late(order)
+        if not is_late and self._wait(order, instance):
+            is_late = self._why_late(order)
+        if is_late:
+            if persist(f"look for {migration}", lambda: self._is_abandoned(instance, migration)):
+                self._write_off(instance, migration)
+        elif self._has_crossed_a_move(instance, migration):
+            self._write_off(instance, migration)
+        else:
+            order.carry_out()
+
+    def _is_abandoned(self, instance: objects.Instance, migration: str) -> bool:
+        """Whether it falls to this host to settle a migration whose order is ignored.
+
+        Nova's conductor may have bound its ports after a deletion or a repair had closed it.
+        """
+        migrations = history.find_migrations(instance_uuid=instance.uuid)
+        statuses = {each.status for each in migrations if each.uuid == migration}
+        if not statuses <= set(history.FAILED):
+            return "accepted" in statuses
+        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
+        if not now or now.task_state == task_states.DELETING or now.vm_state == vm_states.DELETED:
+            return True
+        is_idle_here = now.host == self.manager.host and not now.task_state
+        return (
+            is_idle_here
+            and migration in [each.uuid for each in migrations[-1:]]
+            and not self.is_moving(instance.uuid)
+            and instance.uuid in self.manager.driver.list_instance_uuids()
+        )
+
+    def _has_crossed_a_move(self, instance: objects.Instance, migration: str) -> bool:
+        return persist(
+            f"check {migration}",
+            lambda: Records(self.manager, instance.uuid, migration).has_crossed_a_move(),
+        )
 
     def _begin_cold_migration(self, order: _Order, instance: objects.Instance) -> None:
         migration = order.arguments["migration"].uuid
-        has_crossed = Records(self.manager, instance.uuid, migration).has_crossed_a_move()
+        has_crossed = self._has_crossed_a_move(instance, migration)
         try:
             order.carry_out()
         finally:
@@ -177,7 +226,7 @@ class Gate:
                 self._write_off(instance, migration)
 
     def _write_off(self, instance: objects.Instance, migration: str) -> None:
-        _log.warning("Refusing a migration of %s, which has crossed a move", instance.uuid)
+        _log.warning("Writing off migration %s of %s, which cannot begin", migration, instance.uuid)
         persist(
             f"write off {migration}",
             lambda: settle(self.manager, instance.uuid, migration, "error"),
@@ -194,3 +243,8 @@ class Gate:
     def _leave_cell(self, order: _Order, instance: objects.Instance) -> Any:
         self.refuse_second_copy(instance)
         return order.carry_out()
+
+
+def _find(context: contexts.RequestContext, uuid: str) -> Any:
+    """A read that failed here would lose its order, since Nova's queue has forgotten that."""
+    return persist(f"look for {uuid}", lambda: history.find_instance(context, uuid))

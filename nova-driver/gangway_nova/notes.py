@@ -13,9 +13,10 @@ class Notes:
 
     def all(self) -> list[str]:
         texts = []
-        for file in self._folder.glob("*.json"):
+        for name in names_in(self._folder):
             with contextlib.suppress(FileNotFoundError):  # another thread has dropped it
-                texts.append(file.read_text())
+                if name.endswith(".json"):
+                    texts.append((self._folder / name).read_text())
         return texts
 
     def save(self, name: str, text: str) -> None:
@@ -28,6 +29,22 @@ class Notes:
     def drop(self, name: str) -> None:
         (self._folder / f"{name}.json").unlink(missing_ok=True)
         sync(self._folder)
+
+
+def exists(path: Path) -> bool:
+    """Raises if it cannot tell. Python's own would then say no, and its glob() would find nothing."""
+    try:
+        path.lstat()
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def names_in(folder: Path) -> list[str]:
+    try:
+        return os.listdir(folder)
+    except FileNotFoundError:
+        return []
 
 
 def sync(path: Path) -> None:

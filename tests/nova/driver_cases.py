@@ -54,7 +54,7 @@ def refused(text):
 
 
 def test_each_entry_of_novas_manager_is_classed():
-    classes = entries.ORDERS, entries.CALLS, entries.UNDOINGS, entries.BEGINNINGS, entries.FREE
+    classes = entries.ORDERS, entries.CALLS, entries.STEPS, entries.BEGINNINGS, entries.FREE
     classed = sum(classes, [])
     (manager,) = ast.parse(inspect.getsource(ComputeManager)).body
     public = {
@@ -208,11 +208,14 @@ def test_an_old_order_does_not_reopen_a_migration(nova, status, is_obeyed):
 
 def test_an_instances_own_host_is_neither_prepared_nor_rolled_back(nova):
     nova.start()
+    sent, _ = nova.change(host="there"), nova.migration("preparing", "there", "here")
+    nova.change(host="here")
     with refused("come here in another way"):
-        nova.manager.pre_live_migration(nova.context, instance=nova.instance())
+        nova.manager.pre_live_migration(nova.context, instance=sent)
     for host in ("here", "there"):
+        nova.change(host=host)
         for name in entries.UNDOINGS:
-            getattr(nova.manager, name)(nova.context, instance=nova.change(host=host))
+            getattr(nova.manager, name)(nova.context, instance=sent)
             assert getattr(nova.own, name).called == (host == "there")
 
 

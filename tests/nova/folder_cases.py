@@ -8,6 +8,7 @@ from small_nova import SmallNova, driver
 
 OF_NOVA = ["console.log", "disk.config", "disk.info"]
 SPARE = [".gangway-1-0-disk.old", ".gangway-1-1-disk.eph0.kept", ".gangway-2-3-disk.hint"]
+NO_MOVE = {"may_start": {"allowed": True}, "wait": {"state": "unknown"}}
 GANGWAYS = contexts.RequestContext(global_request_id=driver.REQUEST_ID_PREFIX + "0" * 12)
 
 
@@ -92,7 +93,7 @@ def begin_to_leave(nova):
 def test_a_source_removes_a_folder_that_novas_completion_has_left(nova):
     fill(nova, *OF_NOVA)
     end(begin_to_leave(nova), "error")
-    nova.gangwayd["may_start"] = {"allowed": True}
+    nova.gangwayd |= NO_MOVE
     nova.claim.touch()
     for _ in range(2):
         nova.poll()
@@ -101,6 +102,29 @@ def test_a_source_removes_a_folder_that_novas_completion_has_left(nova):
     nova.claim.unlink()
     nova.poll()
     assert not nova.folder.exists()
+
+
+@pytest.mark.parametrize("state", ["unknown", "pending", None])
+def test_a_source_asks_gangwayd_before_nova_deletes_a_folder_of_a_move(nova, state):
+    fill(nova, "disk")
+    end(begin_to_leave(nova), "error")
+    nova.gangwayd = {"wait": {"state": state}} if state else {}
+    nova.driver.delete_instance_files(nova.change(host="third"))  # as after an evacuation
+    assert nova.own.delete_instance_files.called == (state == "unknown")
+
+
+def test_novas_own_migration_leaves_its_source_without_gangwayd(nova):
+    fill(nova, "disk")
+    nova.start()
+    nova.driver.delete_instance_files(nova.change(task_state="migrating"))
+    nova.own.delete_instance_files.assert_called_once()
+
+
+def test_novas_own_rollback_needs_no_destination_to_delete_its_bindings(nova):
+    nova.start()
+    nova.manager._rollback_live_migration(nova.context, nova.instance(), "there", unshared())
+    teardown = nova.own.network_api.setup_networks_on_host
+    assert teardown.call_args.kwargs == {"host": "there", "teardown": True}
 
 
 def test_a_source_does_not_touch_its_bases_during_a_move(nova):
@@ -118,7 +142,7 @@ def prepared(nova, monkeypatch):
     monkeypatch.setattr(driver.LibvirtDriver, "_ensure_console_log_for_instance", lambda *_: None)
     nova.change(host="there", node="there")
     nova.start()
-    nova.gangwayd["may_start"] = {"allowed": True}
+    nova.gangwayd |= NO_MOVE
     return prepare(nova)
 
 
@@ -160,6 +184,7 @@ def test_a_destination_removes_its_folder_once_the_migration_has_failed(nova, pr
         lambda nova: nova.migration("pre-migrating", "there", "here", "resize"),
         lambda nova: nova.gangwayd.update(may_start={"allowed": False}),
         lambda nova: nova.gangwayd.pop("may_start"),
+        lambda nova: nova.gangwayd.update(wait={"state": "pending"}),
     ],
 )
 def test_a_folder_that_may_be_in_use_stays(nova, prepared, obstacle):
@@ -207,9 +232,53 @@ def test_novas_own_rollback_deletes_only_its_own_folder(nova, prepared, is_gangw
     if not is_gangways:
         nova.poll()
     fill(nova, "disk")
-    roll_back = nova.driver.rollback_live_migration_at_destination
-    roll_back(nova.context, nova.instance(), [], {}, destroy_disks=True, migrate_data=unshared())
-    assert nova.own.rollback_live_migration_at_destination.called != is_gangways
+    assert is_rolled_back(nova, nova.migration("error", "there", "here")) != is_gangways
+
+
+def is_rolled_back(nova, migration):
+    """The driver's part, which comes after the gate's check and after calls to Neutron."""
+    data, roll_back = (
+        unshared(migration=migration),
+        nova.driver.rollback_live_migration_at_destination,
+    )
+    roll_back(nova.context, nova.instance(), [], {}, destroy_disks=True, migrate_data=data)
+    return nova.own.rollback_live_migration_at_destination.called
+
+
+def fail_to_list(nova):
+    """As an error of the disk would, this makes each look at the folder fail."""
+    nova.folder.parent.rename(nova.folder.parent.with_name("elsewhere"))
+    nova.folder.parent.symlink_to(nova.folder.parent)
+
+
+@pytest.mark.parametrize(
+    "obstacle",
+    [
+        lambda nova: nova.migration("running", "there", "here"),
+        lambda nova: nova.migration("error", "there", "here"),
+        lambda nova: nova.gangwayd.update(wait={"state": "pending"}),
+        lambda nova: nova.gangwayd.update(may_start={"allowed": False}),
+        lambda nova: nova.gangwayd.pop("wait"),
+        lambda nova: nova.gangwayd.pop("may_start"),
+        fail_to_list,
+    ],
+    ids="later later-failed unsettled moving no-gangwayd no-ledger no-look".split(),
+)
+def test_novas_own_rollback_deletes_nothing_that_may_be_in_use(nova, prepared, obstacle):
+    end(prepared)
+    nova.poll()
+    own = nova.migration("failed", "there", "here")
+    fill(nova, "disk")
+    obstacle(nova)
+    assert not is_rolled_back(nova, own)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_only_a_deletion_takes_the_disks_that_a_move_has_brought(nova, prepared, is_deleted):
+    end(prepared, "error")
+    fill(nova, "disk")
+    nova.driver.delete_instance_files(nova.change(task_state="deleting" if is_deleted else None))
+    assert nova.own.delete_instance_files.called == is_deleted
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,7 @@ OF_LIBVIRT = """
     rollback_live_migration_at_destination manage_image_cache
     check_can_live_migrate_destination detach_volume _disconnect_volume detach_interface
 """.split()
-OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGINNINGS]
+OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.STEPS, *entries.BEGINNINGS]
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
@@ -66,7 +66,7 @@ class Neutron:
     def __init__(self):
         self.bindings = {"here": "ACTIVE"}
         self.port = {"id": "port", "device_owner": "compute:nova"}
-        self.port["revision_number"] = 1
+        self.port |= {"revision_number": 1, "tenant_id": "p"}
 
     def list_ports(self, **filters):
         active = next((host for host, status in self.bindings.items() if status == "ACTIVE"), "")
@@ -125,6 +125,7 @@ class SmallNova:
         }
         self.own.reportclient.post = self._allocate
         patch(records, "resources_from_flavor", lambda *_: {"MEMORY_MB": 1})
+        patch(records.availability_zones, "get_host_availability_zone", lambda _, h: f"zone-{h}")
         find_node = lambda _, host, node: SimpleNamespace(uuid=host, id=HOSTS.index(host) + 1)
         patch(objects.ComputeNode, "get_by_host_and_nodename", find_node)
         self.queue = self.own.compute_rpcapi.router.client.return_value

@@ -21,6 +21,8 @@ std::string text_at(const Json& object, const char* key) {
 }
 
 Server read_server(const Json& server) {
+  if (!server.contains("OS-EXT-SRV-ATTR:host") && text_at(server, "status") == "UNKNOWN")
+    throw Error(Error::kUnknown, "Nova cannot reach the cell of {}", text_at(server, "id"));
   if (!server.contains("OS-EXT-SRV-ATTR:host"))
     throw Error(Error::kDenied, "Nova hides its instances' hosts; Gangway needs the role admin");
   Server read{text_at(server, "OS-EXT-SRV-ATTR:host"), text_at(server, "status"),
@@ -96,12 +98,23 @@ Task<std::vector<Migration>> Cloud::live_migrations(std::string uuid) {
 }
 
 Task<std::map<std::string, std::string>> Cloud::migrations_from(std::string host) {
-  const Json reply =
-      co_await session_.call(kNova, "GET", "/os-migrations?source_compute=" + escaped(host));
   std::map<std::string, std::string> instances;
-  for (const Json& each : reply.at("migrations"))
-    instances[text_at(each, "uuid")] = text_at(each, "instance_uuid");
-  co_return instances;
+  for (std::string marker;;) {
+    const Json page = co_await session_.call(
+        kNova, "GET", "/os-migrations?" + marker + "source_compute=" + escaped(host));
+    const size_t before = instances.size();
+    for (const Json& each : page.at("migrations")) {
+      instances[text_at(each, "uuid")] = text_at(each, "instance_uuid");
+      marker = "marker=" + escaped(text_at(each, "uuid")) + "&";
+    }
+    if (!page.contains("migrations_links") || instances.size() == before) co_return instances;
+  }
+}
+
+Task<> Cloud::require_cell_of(std::string host) {
+  const auto all = co_await services();
+  if (all.contains(host) && all.at(host).id.empty())
+    throw Error(Error::kUnknown, "Nova cannot reach the cell of {}", host);
 }
 
 // Nova lists an instance's actions with the latest first. An event's traceback has no message.
@@ -182,6 +195,11 @@ Task<std::map<std::string, Resources>> Cloud::allocations(std::string provider) 
   for (const auto& [consumer, each] : reply.at("allocations").items())
     taken[consumer] = each.at("resources").get<Resources>();
   co_return taken;
+}
+
+Task<bool> Cloud::has_allocations(std::string consumer) {
+  const Json reply = co_await session_.call(kPlacement, "GET", "/allocations/" + escaped(consumer));
+  co_return !reply.at("allocations").empty();
 }
 
 }  // namespace gangway::nova

@@ -31,7 +31,7 @@ struct Migration {
 };
 
 struct ComputeService {
-  std::string id;
+  std::string id;  // empty while Nova cannot reach its cell, and so knows nothing else of it
   bool is_up = false, is_disabled = false;
   std::string reason;  // for which it is disabled
   std::string zone;
@@ -59,8 +59,11 @@ class Cloud {
   Task<> migrate(std::string uuid, std::string host);  // it returns before there is a Migration
   Task<std::vector<Migration>> live_migrations(std::string uuid);  // the latest first
   Task<std::string> why_migration_failed(std::string uuid);        // its latest; it may be empty
-  // The instances of its latest migrations of any kind, by the migration's UUID.
+  // The instances of its migrations of any kind, by the migration's UUID.
   Task<std::map<std::string, std::string>> migrations_from(std::string host);
+  // Nova's lists silently leave out a cell that does not answer. So an empty list means "none" only
+  // if it is still empty after this call, which throws while that host's cell is down.
+  Task<> require_cell_of(std::string host);
 
   Task<std::map<std::string, ComputeService>> services();           // by host
   Task<std::map<std::string, std::set<std::string>>> aggregates();  // their UUIDs, by host
@@ -70,6 +73,7 @@ class Cloud {
   Task<std::map<std::string, std::string>> providers();                      // their UUIDs, by name
   Task<std::map<std::string, Provider>> providers_with_memory();             // by UUID
   Task<std::map<std::string, Resources>> allocations(std::string provider);  // by consumer
+  Task<bool> has_allocations(std::string consumer);
 
  private:
   Session session_;

@@ -56,6 +56,8 @@ class MockOpenStack {
   std::map<std::string, std::string> other_allocations;        // each one's host, by consumer
   std::map<std::string, std::vector<std::string>> aggregates;  // their hosts
   std::vector<nova::ServerGroup> groups;
+  bool is_cell_down = false;  // then Nova answers 200, with what its API's own database has
+  size_t migrations_on_a_page = 1000;
   int migrate_status = 202;  // it migrates whatever this is
   std::function<Task<>(std::string uuid)> on_migrate;
 
@@ -99,6 +101,8 @@ class MockOpenStack {
     request_id = std::string(request["X-OpenStack-Request-ID"]);
     if (words[0] == "placement") return {200, answer_as_placement(words)};
     if (words[0] != "compute") return {404, nullptr};
+    if (is_cell_down && words[1] != "os-aggregates" && words[1] != "os-server-groups")
+      return answer_without_the_cell(words);
     if (words[1] == "servers" && words[2] != "detail") return answer_about_server(words, body);
     Json list = Json::array();
     if (words[1] == "servers") {
@@ -119,7 +123,7 @@ class MockOpenStack {
                           {"status", each.status}});
         }
       }
-      return {200, {{"migrations", list}}};
+      return {200, page_of_migrations(list, words[2] == "marker" ? words[3] : "")};
     }
     if (words[1] == "os-aggregates") {
       for (const auto& [name, hosts] : aggregates)
@@ -149,6 +153,30 @@ class MockOpenStack {
                       {"disabled_reason", each.reason}});
     }
     return {200, {{"services", list}}};
+  }
+
+  Reply answer_without_the_cell(const std::vector<std::string>& words) const {
+    Json list = Json::array();
+    if (words[1] == "os-migrations") return {200, {{"migrations", list}}};
+    if (words[1] == "servers" && words[2] == "detail") return {200, {{"servers", list}}};
+    if (words[1] == "servers") {
+      if (!instances.contains(words[2])) return refusal(404, "Instance could not be found.");
+      return {200, {{"server", {{"id", words[2]}, {"status", "UNKNOWN"}}}}};
+    }
+    for (const auto& [host, each] : services)
+      list.push_back({{"host", host}, {"status", "UNKNOWN"}});
+    return {200, {{"services", list}}};
+  }
+
+  Json page_of_migrations(const Json& all, std::string marker) const {
+    Json page{{"migrations", Json::array()}};
+    for (const Json& each : all) {
+      if (marker.empty() && page["migrations"].size() < migrations_on_a_page)
+        page["migrations"].push_back(each);
+      if (each["uuid"] == marker) marker.clear();
+    }
+    if (page["migrations"].size() == migrations_on_a_page) page["migrations_links"] = Json::array();
+    return page;
   }
 
   Reply log_in(Json identity) {
@@ -202,6 +230,8 @@ class MockOpenStack {
     for (const auto& [consumer, host] : other_allocations) {
       if (words.size() > 2 && words[2] == host)
         reply["allocations"][consumer]["resources"]["VCPU"] = 1;
+      if (words[1] == "allocations" && words[2] == consumer)
+        reply["allocations"][host]["resources"]["VCPU"] = 1;
     }
     for (const auto& [host, capacity] : vcpus) {
       int64_t used = 0;

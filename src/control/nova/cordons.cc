@@ -53,10 +53,15 @@ Task<> NovaCordons::tell_nova() {
   const auto services = co_await cloud_.services();
   const Names doubtful = hosts_with_namesakes(cluster_);
   Names cordoned;
+  std::string unreached;                                     // a host whose cell is down
   std::vector<std::pair<std::string, std::string>> changes;  // a service, and its reason if any
   for (const auto& [host, stored] : cluster_.ledger.hosts.readable()) {
     const std::string& name = cluster_.inventory.listing(host).nova.host();
     if (name.empty() || !cluster_.records.cordoned(host)) continue;
+    if (services.contains(name) && services.at(name).id.empty()) {
+      unreached = name;
+      continue;
+    }
     cordoned.insert(host);
     if (doubtful.contains(host)) continue;
     const nova::ComputeService& service = value_at(services, name);
@@ -74,6 +79,8 @@ Task<> NovaCordons::tell_nova() {
     co_await (reason.empty() ? cloud_.enable(service) : cloud_.disable(service, reason));
   });
   told_ = std::move(cordoned);
+  if (!unreached.empty())
+    throw Error(Error::kUnknown, "Nova cannot reach the cell of {}", unreached);
 }
 
 }  // namespace gangway::control

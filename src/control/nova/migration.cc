@@ -18,6 +18,7 @@ constexpr Duration kLookWhileReady = 10s;
 constexpr Duration kRest = 500ms;
 constexpr Duration kFinishAgain = 5s;
 constexpr Duration kTimeToMend = 45s;
+constexpr Duration kConductorsTime = 2min;  // as in the driver's records.py
 constexpr Duration kOldAge = 10min;
 
 bool is_off(const ClusterView& cluster, const std::string& host) {
@@ -151,6 +152,7 @@ Task<bool> NovaMigration::take_a_step() {
   co_await look_at_nova();
   next_look_ = now() + (is_ready() ? kLookWhileReady : kLookWhilePreparing);
   co_await find_guest(/*is_source_silent=*/silence.has_value());
+  facts_.is_conductor_overdue = now() > began + kConductorsTime;
   facts_.is_old = now() > began + kOldAge;
   facts_.has_asked_to_finish = first_finish_.has_value();
   facts_.has_tried_to_mend = first_finish_ && now() > *first_finish_ + kTimeToMend;
@@ -211,13 +213,20 @@ Task<> NovaMigration::tell_source(Change::Action action, bool waits) {
 Task<> NovaMigration::look_at_nova() {
   facts_.may_be_on_its_way = now() < request_lost_at_;
   facts_.server = co_await cloud_.server(uuid);
-  const auto all = co_await cloud_.live_migrations(uuid);
+  auto all = co_await cloud_.live_migrations(uuid);
+  if (all.empty()) {
+    co_await cloud_.require_cell_of(record.nova_source());
+    all = co_await cloud_.live_migrations(uuid);
+  }
   const int64_t after = cluster_.ledger.nova.at(uuid).record.after();
   const auto own = std::ranges::find_if(all, [&](const nova::Migration& each) {
     if (!bound_.empty()) return each.uuid == bound_;
     return each.id > after && each.source == record.nova_source();
   });
   facts_.migration = own != all.end() ? std::optional(*own) : std::nullopt;
+  facts_.has_stranded_share = false;
+  if (own != all.end() && own->has_ended() && !own->is_scheduled)
+    facts_.has_stranded_share = co_await cloud_.has_allocations(own->uuid);
 }
 
 Task<> NovaMigration::find_guest(bool is_source_silent) {

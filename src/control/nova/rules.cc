@@ -30,8 +30,10 @@ NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
   if (facts.may_run_although_deleted && !is_undecided) return NovaStep::kEndGuest;
   if (!does_nova_agree(record, facts)) {
     // A source's driver that lives must be left to finish, or the two would undo each other's work.
+    // No source hears of a migration whose conductor has died.
     const bool is_orphan =
-        facts.is_source_off || (facts.has_moved && facts.claim == NovaClaim::NONE);
+        facts.is_source_off || (facts.has_moved && facts.claim == NovaClaim::NONE) ||
+        (facts.migration && !facts.migration->is_scheduled && facts.is_conductor_overdue);
     return is_orphan && !facts.is_moving && facts.migration ? NovaStep::kFinish : NovaStep::kWait;
   }
   if (is_undecided) return NovaStep::kCancel;
@@ -47,6 +49,8 @@ NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
       !facts.migration->is_scheduled && !facts.has_tried_to_mend && !facts.is_old) {
     return NovaStep::kFinish;
   }
+  // Its conductor tries only once to give the source's share back to the instance.
+  if (facts.has_stranded_share && !facts.is_old) return NovaStep::kFinish;
   if (claim == NovaClaim::NONE) return NovaStep::kClose;
   return facts.is_bound ? NovaStep::kWait : NovaStep::kRelease;
 }

@@ -8,10 +8,11 @@ namespace gangway::control {
 
 struct NovaFacts {
   bool is_withdrawn = false;
-  bool may_be_on_its_way = false;    // Nova has not answered the request, and may yet act on it
-  bool is_old = false;               // so that no message of Nova's about it is still queued
-  bool has_asked_to_finish = false;  // the destination
-  bool has_tried_to_mend = false;    // which has had a while for that
+  bool may_be_on_its_way = false;     // Nova has not answered the request, and may yet act on it
+  bool is_old = false;                // so that no message of Nova's about it is still queued
+  bool is_conductor_overdue = false;  // if it has not yet given the migration to its source
+  bool has_asked_to_finish = false;   // the destination
+  bool has_tried_to_mend = false;     // which has had a while for that
 
   // From the source. Nothing if it is silent.
   std::optional<proto::NovaClaim::State> claim;
@@ -20,6 +21,7 @@ struct NovaFacts {
   // From Nova.
   std::optional<nova::Server> server;  // nothing if it has been deleted
   std::optional<nova::Migration> migration;
+  bool has_stranded_share = false;  // that has failed in the conductor, and still holds one
 
   // From the ledger, after those.
   bool is_source_off = false;

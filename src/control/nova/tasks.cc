@@ -7,6 +7,12 @@ namespace {
 constexpr Duration kLongestWait = 15s;  // an OpenStack that hangs must not hold up `gangway status`
 constexpr size_t kHostsAtOnce = 8;
 
+Task<std::map<std::string, std::string>> departures_from(nova::Cloud& cloud, std::string host) {
+  if (auto found = co_await cloud.migrations_from(host); !found.empty()) co_return found;
+  co_await cloud.require_cell_of(host);
+  co_return co_await cloud.migrations_from(host);
+}
+
 // An allocation alone says nothing: a stopped instance has one too, and Nova leaks some.
 Task<std::string> find_task(nova::Cloud& cloud, std::string host, std::string provider) {
   const auto allocations = co_await cloud.allocations(provider);
@@ -19,7 +25,7 @@ Task<std::string> find_task(nova::Cloud& cloud, std::string host, std::string pr
     if (residents.contains(uuid)) server = residents.at(uuid);
     if (!server) server = co_await cloud.server(uuid);
     if (!server) {  // a migration holds the source's share, to which a resize may be reverted
-      if (!departures) departures = co_await cloud.migrations_from(host);
+      if (!departures) departures = co_await departures_from(cloud, host);
       uuid = value_at(*departures, consumer);
       if (!uuid.empty()) server = co_await cloud.server(uuid);
     }

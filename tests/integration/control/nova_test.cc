@@ -221,6 +221,33 @@ TEST_F(NovaTest, IsNotSafeWhileNovaMayStartAnInstanceThere) {
   });
 }
 
+TEST_F(NovaTest, IsNotSafeWhileItsCellIsDown) {
+  test(0, [&]() -> Task<> {
+    co_await drain("r3", "r2");
+    instance().server = {in_nova(kFirst), "VERIFY_RESIZE"};
+    instance().migrations = {{1, "resize", in_nova(kSource), "finished"}};
+    mock_.other_allocations = {{"resize", in_nova(kSource)}};
+    mock_.is_cell_down = true;
+    const Names hosts{kSource};
+    NovaTasks tasks = co_await find_nova_tasks(cluster(), hosts);
+    EXPECT_THAT(tasks[kSource], HasSubstr("OpenStack to say what needs " + kSource));
+  });
+}
+
+TEST_F(NovaTest, ACordonWaitsForACellThatIsDown) {
+  test(0, [&]() -> Task<> {
+    mock_.is_cell_down = true;
+    co_await cordon("r3");
+    co_await coordinator().catch_up();
+    const NovaCordons& cordons = cluster().nova->cordons;
+    co_await eventually([&] { return !cordons.lags_at(kSource) || !cordons.error().empty(); });
+    EXPECT_TRUE(cordons.lags_at(kSource));
+    mock_.is_cell_down = false;
+    co_await eventually([&] { return !cluster().nova->cordons.lags_at(kSource); });
+    EXPECT_TRUE(mock_.services[in_nova(kSource)].is_disabled);
+  });
+}
+
 TEST_F(NovaTest, AsksOnceForEachAttemptEvenIfNovasAnswerIsLost) {
   test(1, [&]() -> Task<> {
     mock_.migrate_status = 504;
@@ -466,6 +493,34 @@ TEST_F(NovaTest, AnErrorOfNovasConductorIsUndoneAndTheInstanceMoves) {
     EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
     EXPECT_EQ(instance().migrations.size(), 2);
   });
+}
+
+TEST_F(NovaTest, AShareThatNovasConductorHasStrandedIsGivenBack) {
+  test(1, [&]() -> Task<> {
+    mock_.on_migrate = [&](const std::string& uuid) {
+      if (instance().migrations.size() > 1) return migrate(uuid);
+      instance().server.task.clear();
+      instance().migrations[0] = {1, "failed", in_nova(kSource), "error", /*is_scheduled=*/false};
+      mock_.other_allocations = {{"failed", in_nova(kSource)}};
+      return sleep(0s);
+    };
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return to_finish_->count > 0 || instance().migrations.size() > 1; });
+    EXPECT_EQ(to_finish_->request.migration(), "failed");
+    EXPECT_EQ(instance().migrations.size(), 1);
+    mock_.other_allocations.clear();
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+  });
+}
+
+TEST(NovaRules, AMigrationWhoseConductorHasDiedIsFinished) {
+  NovaFacts facts{.claim = NovaClaim::OPEN, .server = {{"source", "MIGRATING", "migrating"}}};
+  facts.migration = {.status = "accepted", .is_scheduled = false};
+  EXPECT_EQ(next_step({}, facts), NovaStep::kWait);
+  facts.is_conductor_overdue = true;
+  EXPECT_EQ(next_step({}, facts), NovaStep::kFinish);
+  facts.migration->is_scheduled = true;
+  EXPECT_EQ(next_step({}, facts), NovaStep::kWait);
 }
 
 TEST_F(NovaTest, PlansKeepToTheTraitsOfAFlavor) {

@@ -47,6 +47,26 @@ TEST_F(NovaClient, MarksItsRequestsForTheDriver) {
   EXPECT_THAT(mock_.request_id, testing::MatchesRegex("req-67616e67-7761-8079-8000-[0-9a-f]{12}"));
 }
 
+TEST_F(NovaClient, ReadsEveryPageOfAHostsMigrations) {
+  mock_.migrations_on_a_page = 2;
+  Cloud cloud(mock_.settings(scratch_));
+  for (int id = 1; id <= 5; ++id) {
+    mock_.instances["a"].migrations.push_back({id, fmt::format("m{}", id), "h1", "completed"});
+    EXPECT_EQ(result_of(cloud.migrations_from("h1")).size(), id);
+  }
+}
+
+TEST_F(NovaClient, SaysThatACellIsDown) {
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  mock_.services["h1"].is_up = true;
+  Cloud cloud(mock_.settings(scratch_));
+  result_of(cloud.require_cell_of("h1"));
+  mock_.is_cell_down = true;
+  EXPECT_THAT([&] { result_of(cloud.require_cell_of("h1")); },
+              Fails(Error::kUnknown, "cell of h1"));
+  EXPECT_THAT([&] { result_of(cloud.server("a")); }, Fails(Error::kUnknown, "cell of a"));
+}
+
 TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
   mock_.groups.push_back({"many", "anti-affinity", 77});
   Cloud cloud(mock_.settings(scratch_));

@@ -5,6 +5,7 @@
 #include "agent/domains/award.h"
 #include "agent/domains/own_disks.h"
 #include "agent/nova/nova_host.h"
+#include "guest/guessed_resume.h"
 #include "move/destination_move.h"
 #include "move/recovery.h"
 
@@ -198,7 +199,12 @@ Task<> Settler::resume() {
   } else {
     if (facts_.is_source) co_await claim_disks(parts_, move_, domain_, /*must_be_here=*/false);
     move::PauseNote::renew(directory_);
-    co_await blocking().run([&] { instance_->vmm().resume(); }, Priority::kUrgent);
+    const auto end_hold = [&] {
+      if (!facts_.is_source)
+        instance_->vmm().stay_suspended();  // it has run: any pause is a user's
+      instance_->vmm().resume();
+    };
+    co_await blocking().run(end_hold, Priority::kUrgent);
   }
   if (!refusal_.empty()) co_return;
   if (!instance_->vmm().is_alive())
@@ -368,6 +374,11 @@ Task<> Settler::release(bool start) {
                               : record_->state() == proto::GuestRecord::RUNNING;
     if (has_won && runs && instance_) {
       instance_->note_running();
+      if (std::filesystem::remove(guest::guessed_resume_note(directory_))) {
+        parts_.notices.add(name_, "notice",
+                           "it was found paused after libvirtd had restarted in its move, and has "
+                           "been resumed. If you had suspended it, `virsh suspend` it again");
+      }
       co_await move::report_outlasting_pause(parts_.ledger.unfenced(), *instance_, directory_);
     }
     if (parts_.nova != nullptr)

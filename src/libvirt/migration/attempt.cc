@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "libvirt/migration/left_pause.h"
+#include "libvirt/migration/quiet_stop.h"
 #include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/storage/detached.h"
 
@@ -82,7 +83,10 @@ void Attempt::stop() {
   const bool is_running = job_->is_running();
   Hold(notes_).begin(is_running);
   has_stopped_it_ = is_running;
-  if (is_running) job_->suspend();
+  if (!is_running) return;
+  job_->suspend();
+  is_stop_done_ = true;
+  Hold(notes_).note_stop_in_job();
 }
 
 // QEMU answers only once its stop has waited for the disks, and after the events that came before.
@@ -176,6 +180,8 @@ bool Attempt::end_job() {
     stays_paused |= is_left_to_libvirt(history);
     if (has_stopped_it_ && !stays_paused) {
       job_->cancel();
+      // That resumes the guest before it ends the job, so a suspend may get a migration's reason.
+      stays_paused = !history.has("SUSPEND") && was_stopped_again(history, look());
     } else {
       if (may_have_saved && has_own_images) with_handle("activating its disks", activate_disks);
       job_->end();
@@ -195,14 +201,16 @@ void Attempt::repair_sleep() {
   for (const Time deadline = now() + kSleepIsRepairedWithin; now() < deadline;
        std::this_thread::sleep_for(5ms)) {
     const std::string in_qemu = ask_run_state();
-    const Repair repair = next_repair(events_.look().state, in_qemu);
+    const Repair repair = next_repair(events_.look().state, in_qemu, is_stop_done_);
     if (ask_run_state() != in_qemu) continue;
-    if (repair == Repair::kNone) return;
+    if (repair == Repair::kNone) break;
     if (repair == Repair::kWake) tell_qemu("system_wakeup");
-    if (repair == Repair::kStopInQemu) tell_qemu("stop");
-    if (repair == Repair::kContinueInQemu) tell_qemu("cont");
+    if (repair == Repair::kStopAndContinueInQemu) tell_qemu("stop");
+    if (repair == Repair::kStopAndContinueInQemu || repair == Repair::kContinueInQemu)
+      tell_qemu("cont");
     if (repair == Repair::kResume) job_->resume();
   }
+  if (is_stop_done_) with_handle("renewing its leases", renew_leases);
 }
 
 }  // namespace gangway::libvirt

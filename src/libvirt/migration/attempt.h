@@ -38,7 +38,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<Time> last_stop();  // as far as check() has heard
 
   // Ends the job, and resumes a guest that stop() has stopped. Returns whether the Hold must leave
-  // the guest as it is: it has stopped by itself too, or would run on another's image.
+  // the guest as it is: it has stopped by itself too, has been suspended since, or would run on
+  // another's image.
   bool cancel();
   void abandon();  // leaves the job to its caller, or to the end of this object
 
@@ -63,8 +64,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::atomic<bool> is_watched_ = true;
   std::future<void> checked_while_held_;
 
-  std::mutex ending_;                 // for the next two
+  std::mutex ending_;                 // for the next three
   bool has_stopped_it_ = false;       // or has asked libvirt to
+  bool is_stop_done_ = false;         // libvirt has said so
   std::optional<bool> stays_paused_;  // once the job has ended
 
   std::mutex mutex_;       // for the rest

@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
+#include "guest/guessed_resume.h"
 #include "libvirt/checks/obstacles.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/quiet_stop.h"
 #include "libvirt/migration/resuming.h"
 #include "libvirt/migration/spare_mark.h"
+#include "libvirt/qemu/first_run.h"
 #include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/qemu/kvm_clock.h"
 #include "libvirt/qemu/ram_blocks.h"
@@ -28,6 +33,7 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
       uri_(settings.libvirt_uri),
       domain_(definition.libvirt()),
       uuid_(domain_.uuid()),
+      directory_(directory),
       notes_(notes_of(directory)),
       latch_(settings.libvirt_uri, uuid_, process, notes_),
       owners_at_source_(notes_ / kOwnersAtSource),
@@ -43,7 +49,6 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
     idle_job_.release();
     remove_spare_mark(uuid_);
   };
-  if (hold_.exists() && outgoing_.has_begun()) left_held_at_ = hold_.began_at();
 }
 
 void Domain::begin_arrival(std::unique_ptr<Incoming> incoming) {
@@ -75,15 +80,22 @@ void Domain::resume() {
   outgoing_.cancel();
   if (!is_held()) return;
   owners_at_source_.unlock();
-  const auto resume = [held_at = left_held_at_](const DomainHandle& domain) {
-    if (!held_at || !was_suspended_since(domain, *held_at)) resume_if_paused(domain);
-  };
-  if (hold_.was_running()) change("resuming a domain", resume);
+  if (hold_.was_running()) end_own_stop();
   if (!hold_.was_running() && images_.put_back()) try_to_activate_disks();
   settle_images();
   if (outgoing_.has_begun() && !hold_.is_quiet_stop()) try_to_announce();
   hold_.end();
-  left_held_at_.reset();
+}
+
+// libvirt calls an arrival's pause a user's. A guest that nobody has suspended must not stay
+// paused, so one whose stopper is unknown is resumed too, and an event says so.
+void Domain::end_own_stop() {
+  change("resuming a domain", [hold = hold_, is_source = outgoing_.has_begun(),
+                               note = guest::guessed_resume_note(directory_)](const auto& domain) {
+    const Stopper stopper = is_source ? find_stopper(domain, hold) : Stopper::kGangway;
+    if (stopper == Stopper::kUnknown) std::ofstream{note};
+    if (stopper == Stopper::kGangway || stopper == Stopper::kUnknown) resume_if_paused(domain);
+  });
 }
 
 // A destination's QEMU announces the guest's addresses as soon as it has loaded the state.
@@ -131,11 +143,12 @@ std::string Domain::resume_arrival() {
   if (is_held() && hold_.was_running()) {
     idle_job_.release();
     latch_.open();
+    const FirstRun first_run(memory_.process());
     std::string refusal = connection_.call(
         "resuming a domain", uuid_,
         [uuid = uuid_](virConnectPtr to) { return resume_or_tell_why_not(get_domain(to, uuid)); });
     if (!refusal.empty()) return refusal;
-    resumed_at_ = now();
+    resumed_at_ = first_run.seen_at().value_or(now());
     remove_spare_mark(uuid_);
     settle_images();
     hold_.end();
@@ -161,6 +174,11 @@ guest::Vmm::Ran Domain::ran_since_arrival() {
   DeviceSave save(std::make_shared<SourceJob>(uri_, uuid_, SourceJob::For::kInheriting),
                   memory_.process(), domain_.name());
   const std::string devices = save.copy(guest::max_device_state_bytes(memory_.pages() * kPageSize));
+  // If others have just resumed the guest, QEMU has stopped it for the save, and resumed it.
+  if (ask(state_of).state == VIR_DOMAIN_RUNNING) {
+    idle_job_.release();
+    change("renewing a domain's leases", renew_leases);
+  }
   return clock_in(devices) == *loaded ? Ran::kNo : Ran::kYes;
 }
 
@@ -205,8 +223,10 @@ void Domain::try_to_activate_disks() {
 
 void Domain::keep_paused() {
   owners_at_source_.lock(kUntilUnlocked);
-  change("pausing a domain", [](const DomainHandle& domain) {
-    if (state_of(domain.get()).state == VIR_DOMAIN_RUNNING) check(virDomainSuspend(domain.get()));
+  change("pausing a domain", [hold = hold_](const DomainHandle& domain) {
+    if (state_of(domain.get()).state != VIR_DOMAIN_RUNNING) return;
+    if (hold.exists()) hold.begin_plain_stop();
+    check(virDomainSuspend(domain.get()));
   });
   idle_job_.keep(now());
   // It may have been opened while the store had no record.

@@ -46,6 +46,7 @@ class Domain final : public guest::Vmm {
   void set_undefines(bool undefines) override { undefines_ = undefines; }
 
  private:
+  void end_own_stop();
   void try_to_activate_disks();
   void try_to_announce();
   void try_to_end_quiet_stop();
@@ -61,6 +62,7 @@ class Domain final : public guest::Vmm {
   const std::string uri_;
   const proto::LibvirtDomain domain_;
   const std::string uuid_;
+  const Path directory_;
   const Path notes_;
   const Hold hold_{notes_};
   const ArrivalNote arrival_{notes_};
@@ -74,9 +76,7 @@ class Domain final : public guest::Vmm {
   std::atomic<bool> had_lost_job_ = false;  // when it was ended
   std::optional<Time> resumed_at_;          // by resume_arrival()
   bool has_tried_latch_ = false;            // in keep_paused()
-  // If an earlier daemon left it held, and the guest may have run since.
-  std::optional<std::filesystem::file_time_type> left_held_at_;
-  std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
+  std::unique_ptr<Incoming> incoming_;      // if this daemon made the instance for a move
   IdleJob idle_job_;
 };
 

@@ -68,7 +68,7 @@ void IdleJob::take_job() {
 
 void IdleJob::release() {
   try {
-    if (const auto job = give_up_job()) job->cancel();
+    if (const auto job = give_up_job()) job->end();
   } catch (const Error& error) {
     // The job ends with its connection.
     spdlog::warn("{}: uuid={}", error.what(), uuid_);

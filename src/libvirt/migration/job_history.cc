@@ -43,14 +43,23 @@ bool is_left_to_libvirt(const JobHistory& history) {
          history.has("WATCHDOG", "pause");
 }
 
-Repair next_repair(DomainState in_libvirt, std::string_view in_qemu) {
+bool was_stopped_again(const JobHistory& before, const JobHistory& after) {
+  const auto resumes = [](const JobHistory& history) {
+    return std::ranges::count(history.events, "RESUME", &QemuEvents::Event::name);
+  };
+  return after.state.state == VIR_DOMAIN_PAUSED && resumes(after) > resumes(before);
+}
+
+Repair next_repair(DomainState in_libvirt, std::string_view in_qemu, bool was_suspended) {
   using enum Repair;
+  if (in_qemu == "suspended" && was_suspended) return kWake;
   if (in_libvirt.state == VIR_DOMAIN_PMSUSPENDED)
     return in_qemu == "paused" ? kContinueInQemu : kNone;
   if (in_qemu == "suspended") return kWake;
   if (in_libvirt.state != VIR_DOMAIN_PAUSED || in_libvirt.reason != VIR_DOMAIN_PAUSED_MIGRATION)
     return kNone;
-  return in_qemu == "running" ? kStopInQemu : kResume;  // libvirt waits for QEMU's RESUME
+  // libvirt waits for QEMU's RESUME. Its own resume would fail on a lease that it has already.
+  return in_qemu == "running" ? kStopAndContinueInQemu : kResume;
 }
 
 }  // namespace gangway::libvirt

@@ -11,7 +11,7 @@ namespace gangway::libvirt {
 
 struct JobHistory {
   static constexpr char kEvents[] =
-      "^(STOP|SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|DEVICE_DELETED)$";
+      "^(STOP|RESUME|SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|DEVICE_DELETED)$";
 
   bool has(std::string_view event, std::string_view detail = "") const;
 
@@ -26,9 +26,13 @@ std::string why_move_ends(const JobHistory& history);  // empty if it can go on
 // for once the job has ended, so nobody else may resume the guest.
 bool is_left_to_libvirt(const JobHistory& history);
 
+// Whether the guest has run between two looks, and has been stopped again.
+bool was_stopped_again(const JobHistory& before, const JobHistory& after);
+
 // The next step that makes libvirt and QEMU agree again, after the job of a guest that went to
-// sleep. libvirt cannot be told that a guest sleeps, so one that it has lost track of is woken.
-enum class Repair { kNone, kWake, kStopInQemu, kContinueInQemu, kResume };
-Repair next_repair(DomainState in_libvirt, std::string_view in_qemu);
+// sleep. libvirt cannot be told that a guest sleeps, so one that it has lost track of is woken. So
+// is one that it has agreed to suspend: that has lost its leases, and would wake without them.
+enum class Repair { kNone, kWake, kStopAndContinueInQemu, kContinueInQemu, kResume };
+Repair next_repair(DomainState in_libvirt, std::string_view in_qemu, bool was_suspended);
 
 }  // namespace gangway::libvirt

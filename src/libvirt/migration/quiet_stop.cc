@@ -41,4 +41,9 @@ std::optional<Duration> stop_quietly(const std::string& uri, const std::string& 
   return std::nullopt;
 }
 
+void renew_leases(const DomainHandle& domain) {
+  if (state_of(domain.get()).state == VIR_DOMAIN_RUNNING)
+    virDomainCoreDump(domain.get(), kNowhere, 0);
+}
+
 }  // namespace gangway::libvirt

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "libvirt/connection/status.h"
+#include "libvirt/migration/quiet_stop.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -113,7 +114,11 @@ void ResumeLatch::open_in_doubt(SourceJob* job) const {
   if (pipe && !read_to_end(pipe, Connection::kTimeout))
     throw Error(Error::kUnknown, "QEMU has not ended the dump that keeps it paused");
   ask(job, kDropPipe);  // QEMU answers this after it has told of that end
-  if (own) own->cancel();
+  if (!own) return;
+  // If others resumed the guest just before close(), the dump has stopped it, and now resumed it.
+  const bool was_resumed = own->is_running();
+  own->cancel();
+  if (was_resumed) ask_domain(uri_, "renewing its leases", uuid_, renew_leases);
 }
 
 // libvirt begins no job for a domain with a snapshot, which others can make while no daemon keeps

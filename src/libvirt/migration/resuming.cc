@@ -40,15 +40,21 @@ void announce(const DomainHandle& domain) {
            {{"initial", 50}, {"max", 550}, {"rounds", 10}, {"step", 100}});
 }
 
-// The anchor lets the guest run on when a source's daemon dies, and a user may then suspend it. A
-// migration's pause has another reason, unless a later libvirtd has found the domain paused.
-bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at) {
+// A job that is left may have a stop on its way. The statistics wait for any other call, and for a
+// new libvirtd to ask QEMU for its state.
+Stopper find_stopper(const DomainHandle& domain, const Hold& hold) {
+  const std::string name = virDomainGetName(domain.get());
+  await_end_of_job(name, 2s);
+  const bool may_yet_stop = has_lasting_job(name);
+  virDomainBlockStatsStruct unused;
+  virDomainBlockStats(domain.get(), "", &unused, sizeof unused);
   const auto [state, reason] = state_of(domain.get());
-  std::error_code missing;
-  const auto started_at =
-      std::filesystem::last_write_time(Path(kStateDirectory) / "driver.pid", missing);
-  return state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER && !missing &&
-         started_at < held_at;
+  if (state != VIR_DOMAIN_PAUSED) return may_yet_stop ? Stopper::kGangway : Stopper::kNobody;
+  if (reason != VIR_DOMAIN_PAUSED_USER || hold.is_plain_stop()) return Stopper::kGangway;
+  if (hold.is_stop_in_job()) return Stopper::kUser;
+  // A new libvirtd also gives that reason to a stop that the last one had yet to save.
+  const auto started_at = start_of_libvirtd();
+  return started_at && *started_at < hold.began_at() ? Stopper::kUser : Stopper::kUnknown;
 }
 
 }  // namespace gangway::libvirt

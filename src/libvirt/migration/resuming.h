@@ -2,9 +2,8 @@
 // Connection's call.
 #pragma once
 
-#include <filesystem>
-
 #include "libvirt/connection/connection.h"
+#include "libvirt/migration/hold.h"
 
 namespace gangway::libvirt {
 
@@ -13,7 +12,10 @@ std::string resume_or_tell_why_not(const DomainHandle& domain);
 void resume_if_paused(const DomainHandle& domain);
 // Makes the switches learn that its MAC addresses are on this host.
 void announce(const DomainHandle& domain);
-// Whether its user has, after Gangway had paused it at that time.
-bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at);
+
+// Who has stopped a held domain that was running. It waits for calls that are still under way.
+// libvirt or the job's anchor may have let the guest run since, and its user may have suspended it.
+enum class Stopper { kNobody, kGangway, kUser, kUnknown };
+Stopper find_stopper(const DomainHandle& domain, const Hold& hold);
 
 }  // namespace gangway::libvirt

@@ -25,19 +25,6 @@ constexpr Duration kPeriod = 10ms;
 constexpr Duration kLongestRelease = 1s;
 constexpr size_t kStackBytes = 256 * kKiB;
 
-// libvirt has QEMU name them "CPU 0/KVM", "CPU 0/TCG" or "ALL CPUs/TCG".
-std::vector<pid_t> find_processor_threads(const guest::Process& qemu) {
-  std::vector<pid_t> threads;
-  std::error_code gone;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", qemu.pid()), gone)) {
-    const pid_t thread = std::stoi(entry.path().filename());
-    const std::string name = guest::procfs::read(thread, "comm").value_or("");
-    if (name.ends_with("/KVM\n") || name.ends_with("/TCG\n")) threads.push_back(thread);
-  }
-  return threads;
-}
-
 timespec as_timespec(std::chrono::nanoseconds time) { return {time / 1s, (time % 1s).count()}; }
 
 std::chrono::nanoseconds since_boot() {
@@ -61,6 +48,19 @@ struct Signal {
 };
 
 }  // namespace
+
+// libvirt has QEMU name them "CPU 0/KVM", "CPU 0/TCG" or "ALL CPUs/TCG".
+std::vector<pid_t> find_processor_threads(const guest::Process& qemu) {
+  std::vector<pid_t> threads;
+  std::error_code gone;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", qemu.pid()), gone)) {
+    const pid_t thread = std::stoi(entry.path().filename());
+    const std::string name = guest::procfs::read(thread, "comm").value_or("");
+    if (name.ends_with("/KVM\n") || name.ends_with("/TCG\n")) threads.push_back(thread);
+  }
+  return threads;
+}
 
 // The child shares this daemon's memory, since a copy of that would be costly. It is no thread that
 // the C library knows of, so it allocates nothing, and makes its system calls directly.

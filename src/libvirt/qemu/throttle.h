@@ -3,11 +3,14 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/units.h"
 #include "guest/process/process.h"
 
 namespace gangway::libvirt {
+
+std::vector<pid_t> find_processor_threads(const guest::Process& qemu);  // none if it has ended
 
 // Slows a QEMU guest, by holding the threads of its virtual processors for a share of every 10 ms.
 //

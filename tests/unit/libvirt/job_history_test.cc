@@ -53,11 +53,25 @@ TEST(JobHistory, AGuestThatSleptAtBeginIsNotMoved) {
 
 TEST(JobHistory, AGuestIsWokenOnlyIfLibvirtHasLostTrackOfItsSleep) {
   const DomainState sleeps{VIR_DOMAIN_PMSUSPENDED}, runs{VIR_DOMAIN_RUNNING};
-  EXPECT_EQ(next_repair(sleeps, "suspended"), Repair::kNone);
-  EXPECT_EQ(next_repair(runs, "running"), Repair::kNone);
-  EXPECT_EQ(next_repair({VIR_DOMAIN_PAUSED, VIR_DOMAIN_PAUSED_USER}, "paused"), Repair::kNone);
-  EXPECT_EQ(next_repair(sleeps, "paused"), Repair::kContinueInQemu);
-  EXPECT_EQ(next_repair(runs, "suspended"), Repair::kWake);
+  const DomainState suspended{VIR_DOMAIN_PAUSED, VIR_DOMAIN_PAUSED_USER};
+  EXPECT_EQ(next_repair(sleeps, "suspended", false), Repair::kNone);
+  EXPECT_EQ(next_repair(runs, "running", false), Repair::kNone);
+  EXPECT_EQ(next_repair(suspended, "paused", false), Repair::kNone);
+  EXPECT_EQ(next_repair(sleeps, "paused", false), Repair::kContinueInQemu);
+  EXPECT_EQ(next_repair(runs, "suspended", false), Repair::kWake);
+}
+
+TEST(JobHistory, NoGuestSleepsOnWithoutItsLeases) {
+  EXPECT_EQ(next_repair({VIR_DOMAIN_PMSUSPENDED}, "suspended", true), Repair::kWake);
+  EXPECT_EQ(next_repair(kRuns, "running", true), Repair::kNone);
+}
+
+TEST(JobHistory, OnlyANewResumeShowsThatAPauseIsAnothers) {
+  const JobHistory held{kRuns, {{"RESUME"}, {"STOP"}}, "", kPaused};
+  EXPECT_FALSE(was_stopped_again(held, held)) << "the resume has failed";
+  JobHistory later = held;
+  later.events.insert(later.events.end(), {{"RESUME"}, {"STOP"}});
+  EXPECT_TRUE(was_stopped_again(held, later));
 }
 
 }  // namespace

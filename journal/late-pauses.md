@@ -61,7 +61,7 @@ The last round foretells a pause well. These are all 992 pauses of eight drains 
 | pauses that were cancelled, or ended their move | 2 | 13 | 8 | 21 | 10 |
 
 **The rule.** A domain's last stop waits for three quick rounds in a row, since a slow host has a single one now and then. The guest is not throttled meanwhile.
-A move that shares its hosts waits 5 s more than it used to, and then aborts without that stop. The next attempt has both hosts to itself. It waits a minute, and then tries anyway.
+That stop has a move of its own, [at the end of the drain](#keeping-the-last-stop), with both hosts to itself. It waits a minute, and then tries anyway.
 
 | option | why not |
 |---|---|
@@ -69,6 +69,21 @@ A move that shares its hosts waits 5 s more than it used to, and then aborts wit
 | Refuse the domain when the minute is over | 25 of the 56 pauses after a round of over 150 ms still fitted |
 | Go by the verdict "slow link" | It was not in force at either refusal, and it says nothing of the destination |
 | Save the second stop too | Twelve of 16 second stops after such a round were in vain, so this would spare guests a stop. But it holds a starved host's few slots, and was not timed |
+
+## Keeping the last stop
+
+**Problem.** In a drain of 1,280 domains, seven spent all three stops in one move, within 16 s. None was tried again when the racks fell idle.
+Quick rounds do not rule that out, since a pause also waits for hosts that have no part in its move.
+
+**The rule.** A move never spends a domain's last stop after a cancelled one. That stop waits until the drain has no moves but other last stops, and for 5 s at least.
+
+| option | why not |
+|---|---|
+| A fourth stop at the end | It breaks the promise of three, and the third is as good if it comes then |
+| Retry each such domain alone, one after another | A large drain has about ten of them, and they need only their own hosts to be quiet |
+| Count the stops from the last aborted move, as before | One guest that can never move [cleared every other's count](bugs/neighbours-aborts-let-a-domain-be-stopped-without-end.md) |
+
+**Its cost.** A drain in which a domain has had two late pauses ends one move later, and up to 5 s more. This was not timed at full size.
 
 ## What a cancellation cannot do
 

@@ -30,7 +30,6 @@ constexpr Duration kMaxThrottleInVain = 3s;
 constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
 constexpr Duration kLeastRestForCores = 300ms;
 constexpr int kMaxRestsForCores = 12;
-constexpr Duration kMaxWaitForIdleCores = 10s;
 // Pages with outdated hashes miss the first round, and its account of the progress. To hash a guest
 // again costs a twentieth of its move's CPU, which fewer of them than this would not repay.
 constexpr double kMaxOutdatedShare = 0.125;
@@ -241,15 +240,6 @@ Task<bool> Precopy::rest_if_starved() {
     co_return false;
   co_await sleep(kLeastRestForCores * (1 + random_id() % 3));
   co_return true;
-}
-
-Task<bool> Precopy::await_idle_cores(const std::optional<Error>& failure) {
-  for (const Time deadline = now() + kMaxWaitForIdleCores; now() < deadline && !failure;) {
-    preparer_.refresh();
-    co_await sleep(kLeastRestForCores);
-    if (parts_.host.member.core_wait + preparer_.destination_core_wait() == 0s) co_return true;
-  }
-  co_return false;
 }
 
 // A move never waits at one end with the turn of the other, so moves in opposite directions cannot

@@ -38,10 +38,8 @@ class Precopy {
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
   Task<> approach_pause();  // the guest's pause counts from its return
-  bool awaits_destination() const { return awaits_destination_; }    // in begin()
-  Task<bool> await_idle_cores(const std::optional<Error>& failure);  // at both ends, for a while
+  bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void save_last_stop(Duration patience) { policy_.save_last_stop(patience); }
-  bool has_quick_rounds() const { return policy_.has_quick_rounds(); }  // after converge()
   void after_late_pause(const PrecopyPolicy::LatePause& pause);
   void after_cancellation();  // of the switchover; converge() may follow again
   void note_silence();        // of the destination: it has begun, or ended

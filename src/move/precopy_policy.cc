@@ -38,6 +38,8 @@ constexpr double kMaxThrottledWriteShare = 1.0 / 3;
 // A round that has just been timed needs less margin than a prediction.
 constexpr double kAllowanceOfTimedRound = 1.4;
 constexpr int kQuickRoundsBeforeLastStop = 3;  // a slow host has a quick one now and then
+// No wait makes a round shorter than this, however little a very short limit allows for it.
+constexpr Duration kRoundOfIdleHosts = 5ms;
 constexpr double kMaxThrottle = 0.99;
 constexpr int kMaxRoundsAtStandstill = 6;
 // Under a limit on slowdown, a guest may shrink its rounds only slowly, or wait a window for each
@@ -122,7 +124,8 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
   const Duration allowed = budget_.final_allowance();
   final_pages_time_ =
       from_seconds(to_seconds(round.took) * round.left / std::max(round.sent, kPagesInSmallOffer));
-  const bool is_quick = round.took <= allowed * (throttle_ > 0 ? kAllowanceOfTimedRound : 1);
+  const bool is_quick = round.took <= allowed * (throttle_ > 0 ? kAllowanceOfTimedRound : 1) ||
+                        round.took <= kRoundOfIdleHosts;
   quick_rounds_ = is_quick ? quick_rounds_ + 1 : 0;
   if (is_preparation_stuck(round)) return wait_unthrottled();
   // An empty round says nothing of the speed.
@@ -137,7 +140,7 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
   // guest's.
   const bool few = round.left <= kPagesInSmallOffer ||
                    (round.left <= kPagesInWindow && round.left_at_cap <= allowed / 4);
-  if (few && round.took > allowed) {
+  if (few && round.took > std::max(allowed, kRoundOfIdleHosts)) {
     if (waited_for_hosts_ >= kMaxWaitForHosts)
       return saves_last_stop(round) ? wait_unthrottled() : when_pages_fit(round);
     if (round.sent > kPagesInWindow) return Step::kSendAgain;

@@ -21,8 +21,7 @@ using proto::MoveRecord;
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
 // For quick rounds, before a domain's last stop (journal/late-pauses.md).
-constexpr Duration kWaitBesideOthers = 5s;
-constexpr Duration kWaitAlone = 1min;
+constexpr Duration kWaitForQuickRounds = 1min;
 constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // In place of kAbortPatience. A move is redirected because its destination is slow.
 constexpr Duration kRedirectPatience = 1min;
@@ -208,17 +207,14 @@ Task<> SourceMove::send_pages_and_root() {
     const bool is_domain = guest_->definition().has_libvirt();
     const bool may_cancel = cancelled + order_.stops_in_vain() + is_domain < kMaxCancellations;
     const bool is_last_stop = is_domain && !may_cancel;
-    // If such a move aborts before that stop, the next gets its hosts to itself.
-    const bool shares_hosts = is_last_stop && cancelled > 0;
-    if (shares_hosts && !co_await precopy_->await_idle_cores(failure_))
-      throw fail(MoveRecord::PAUSE, overrun());
-    if (is_last_stop) precopy_->save_last_stop(shares_hosts ? kWaitBesideOthers : kWaitAlone);
+    // That stop is kept for another move, at the end of the drain.
+    if (is_last_stop && cancelled > 0) throw fail(MoveRecord::PAUSE, overrun());
+    if (is_last_stop) precopy_->save_last_stop(kWaitForQuickRounds);
     if (const auto why_not = co_await precopy_->converge()) {
       throw fail(
           max_slowdown() < SlowdownMeter::kNoLimit ? MoveRecord::SLOWDOWN : MoveRecord::PAUSE,
           *why_not);
     }
-    if (shares_hosts && !precopy_->has_quick_rounds()) throw fail(MoveRecord::PAUSE, overrun());
     const bool worth_keeping = now() - began >= kWorthKeeping || guest_->bytes() >= kGiB;
     if (co_await switch_over(may_cancel, worth_keeping)) co_return;
   }

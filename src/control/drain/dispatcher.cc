@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kCalm = 0.25;  // of starvation()
 constexpr Duration kLongestWaitForCalm = 30s;
+constexpr Duration kRestBeforeLastStop = 5s;  // the drain may have no other move to wait for
 // A daemon restarts within this time, and then still has the pages that it had pulled.
 constexpr Duration kLongestWaitForReturn = 5s;
 constexpr Duration kWindDown = 6s;  // pages of an aborted move go on crossing for a while
@@ -41,7 +42,10 @@ void Dispatcher::step() {
   if (std::exchange(was_crowded_out_, false) && !has_ordered_) state_.invalidate_plan();
   has_ordered_ = false;
   unplanned_rank_.reset();
+  steps_with_only_last_stops_ = std::min(steps_with_only_last_stops_ + 1, 2);
   for (const auto& [name, entry] : state_.guests) {
+    const bool has_move = entry.stage == Stage::kOrdered || entry.stage == Stage::kMoving;
+    if (has_move && !entry.retry.has_one_stop_left()) steps_with_only_last_stops_ = 0;
     if (entry.awaits_plan())
       unplanned_rank_ = std::max(unplanned_rank_.value_or(INT64_MIN),
                                  cluster_.rank(entry.definition, state_.record));
@@ -94,12 +98,17 @@ bool Dispatcher::suits(const LeavingGuest& entry, const std::string& host) const
 }
 
 // A guest that is retried alone waits for all other moves of its racks, and they then wait for it.
+// A domain's last stop waits for all moves of the drain but the other last stops.
 // No guest overtakes one of a higher rank that is only waiting for a plan, as after an abort.
 bool Dispatcher::is_its_turn(const LeavingGuest& entry) const {
   if (unplanned_rank_ && *unplanned_rank_ > cluster_.rank(entry.definition, state_.record))
     return false;
   if (solo_ != nullptr && solo_->is_solo_retry &&
       (solo_->stage == Stage::kOrdered || solo_->stage == Stage::kMoving)) {
+    return false;
+  }
+  if (entry.retry.has_one_stop_left() &&
+      (steps_with_only_last_stops_ < 2 || now() < entry.retry.failed_at + kRestBeforeLastStop)) {
     return false;
   }
   return !entry.retry.needs_solo_retry() ||

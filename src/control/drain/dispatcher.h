@@ -57,6 +57,7 @@ class Dispatcher {
   mutable CopyGate copies_{state_};
   const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
   int idle_steps_ = 0;  // at 2, the scheduler has had its chance and has started nothing
+  int steps_with_only_last_stops_ = 0;  // likewise, for all other moves
   // Since the last step.
   bool was_crowded_out_ = false;           // a guest's planned host no longer had the room
   std::optional<int64_t> unplanned_rank_;  // the highest of the guests that await a plan

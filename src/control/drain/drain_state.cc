@@ -39,7 +39,10 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   }
   if (record.gang().max_pause_us() > max_pause_us) {
     stall.restart(now());
-    for (auto& [name, entry] : guests) entry.retry.reset_overruns();
+    for (auto& [name, entry] : guests) {
+      entry.retry.reset_overruns();
+      entry.retry.excuse_stops();
+    }
   }
   for (const auto& guest : changes.guests) note_guest(guest);
   // A host may come into the drain with its guests, as when its unreadable record is repaired.
@@ -67,6 +70,7 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
     if (move->gang() == id()) judge_hosts_by(*move);
   }
   count_stops();
+  excuse_stops_after_failures();
   for (const auto& host : changes.hosts) failing.excuse(host);
   note_sent();
   for (LeavingGuest* entry : moving) note_progress(*entry);
@@ -205,6 +209,7 @@ void DrainState::note_move(const proto::MoveRecord& move) {
     // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
     if (move.abort_cause() == proto::MoveRecord::FAULT) {
       for (auto& [name, other] : guests) other.retry.reset_overruns();
+      has_new_fault_ = true;
     }
     followed_.needs_plan = true;
   }
@@ -222,6 +227,21 @@ void DrainState::count_stops() {
     followed_.needs_plan |= retry.given_up() != had_given_up;
     return retry.moves_without_stats().empty();
   });
+}
+
+// An abort alone is not enough, since one guest's attempts may all fail by its own doing. A rack
+// may tell of its failure before the abort or after it.
+void DrainState::excuse_stops_after_failures() {
+  if (!has_new_fault_) return;
+  const Time known = last_failure_at_;
+  for (const auto& [rack, uplink] : uplinks_at_start)
+    last_failure_at_ = std::max(last_failure_at_, cluster.racks.last_failure_at(rack));
+  if (last_failure_at_ == known) return;
+  has_new_fault_ = false;
+  for (auto& [name, entry] : guests) {
+    followed_.needs_plan |= entry.retry.given_up();
+    entry.retry.excuse_stops();
+  }
 }
 
 void DrainState::judge_hosts_by(const proto::MoveRecord& move) {

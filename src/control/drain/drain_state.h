@@ -84,13 +84,16 @@ class DrainState {
   LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
   void count_stops();
+  void excuse_stops_after_failures();
   void note_sent();
   void note_progress(LeavingGuest& entry);
   void judge_hosts_by(const proto::MoveRecord& move);
   bool is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const;
 
   std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};
-  Names without_stats_;  // the guests of RetryPolicy::moves_without_stats()
+  Names without_stats_;           // the guests of RetryPolicy::moves_without_stats()
+  Time last_failure_at_ = began;  // in any of its racks, for which stops have been excused
+  bool has_new_fault_ = false;    // a move has been aborted for one since then
   Followed followed_;
   bool knew_guests_ = false;  // by the last step, the hosts had listed their domains
 };

@@ -51,6 +51,8 @@ api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
     straggler.set_reason(entry.awaited_reading);
   } else if (entry.retry.needs_solo_retry()) {
     straggler.set_reason("it will be tried alone, after a delay: " + entry.retry.last_failure);
+  } else if (entry.retry.has_one_stop_left() && !entry.retry.given_up()) {
+    straggler.set_reason("its last try waits for the other moves: " + entry.retry.last_failure);
   }
   return straggler;
 }

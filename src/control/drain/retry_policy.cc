@@ -58,22 +58,38 @@ void RetryPolicy::note_stops(const proto::MoveRecord& move) {
   const bool ended_in_one = move.abort_cause() == proto::MoveRecord::PAUSE &&
                             (!move.has_stats() || move.stats().pause_us() > 0);
   stops_[move.id()] = ended_in_one + move.stats().cancelled_pause_us_size();
+  const bool has_failed = move.abort_cause() == proto::MoveRecord::FAULT ||
+                          move.abort_cause() == proto::MoveRecord::NO_ROOM;
+  if (has_failed && move.outcome() == proto::MoveRecord::ABORTED && move.stats().pause_us() > 0)
+    failed_stops_[move.id()] = move.reason();
   moves_without_stats_.erase(move.id());
   if (!move.has_stats()) moves_without_stats_.insert(move.id());
 }
 
-uint32_t RetryPolicy::stops_in_vain() const {
+uint32_t RetryPolicy::late_stops() const {
   uint32_t sum = 0;
   for (const auto& [move, stops] : stops_) sum += stops;
   return sum;
 }
 
+uint32_t RetryPolicy::repeated_failures() const {
+  std::map<std::string_view, uint32_t> by_reason;
+  uint32_t most = 0;
+  for (const auto& [move, reason] : failed_stops_) most = std::max(most, ++by_reason[reason]);
+  return most > 1 ? most : 0;
+}
+
 void RetryPolicy::reset_overruns() {
   if (attempts >= kMaxAttempts) return;
   overruns = too_fast = solo_retries_ = solo_failures_ = 0;
-  stops_.clear();
-  moves_without_stats_.clear();
   not_before = std::min(not_before, now() + kMaxBackoff);
+}
+
+void RetryPolicy::excuse_stops() {
+  if (attempts >= kMaxAttempts) return;
+  stops_.clear();
+  failed_stops_.clear();
+  moves_without_stats_.clear();
 }
 
 Names RetryPolicy::hosts_to_avoid() const {
@@ -96,6 +112,12 @@ bool RetryPolicy::given_up() const {
 std::string RetryPolicy::why_given_up() const {
   if (is_unmovable_ || too_fast >= kMaxTooFast)
     return last_failure.empty() ? "its host gave no reason" : last_failure;
+  if (stops_in_vain() >= kMaxStopsInVain && repeated_failures() > 0) {
+    return fmt::format(
+        "it was stopped in vain {} times, since its switchover keeps failing, and it runs on at "
+        "its source ({})",
+        stops_in_vain(), last_failure);
+  }
   if (stops_in_vain() >= kMaxStopsInVain) {
     return fmt::format(
         "it was stopped in vain {} times, since its switchover did not finish, and it runs on at "

@@ -14,7 +14,8 @@ namespace gangway::control {
 // loaded, or its handovers keep being undone. A guest that writes too fast for its limit on
 // slowdown gets one more attempt, alone.
 //
-// A domain is stopped in vain three times at most. Its last stop waits for calm hosts.
+// A domain is stopped in vain three times at most, unless hosts fail. Its last stop waits for the
+// drain's other moves, and then for calm hosts, so that a passing cause does not use it up.
 class RetryPolicy {
  public:
   static constexpr uint32_t kMaxStopsInVain = 3;
@@ -22,6 +23,7 @@ class RetryPolicy {
   // Returns whether that destination is to be avoided for a while.
   bool note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed);
   void reset_overruns();
+  void excuse_stops();  // when a rack has lost a host or a leader, or the limit has risen
   Names hosts_to_avoid() const;
   // Each host, as often as it has counted as failed. A plan tries the others first, however long
   // ago that was.
@@ -33,7 +35,8 @@ class RetryPolicy {
   // For each move of a domain that has ended without a commit, and again once it has its stats.
   void note_stops(const proto::MoveRecord& move);
   const std::set<uint64_t>& moves_without_stats() const { return moves_without_stats_; }
-  uint32_t stops_in_vain() const;  // since the last fault, or the last rise of the limit
+  // Those that were late, and those that failed for one and the same reason.
+  uint32_t stops_in_vain() const { return late_stops() + repeated_failures(); }
   bool has_one_stop_left() const { return stops_in_vain() + 1 >= kMaxStopsInVain; }
   // That have no other move.
   bool needs_quiet_hosts() const { return overruns >= 2 || has_one_stop_left(); }
@@ -50,9 +53,13 @@ class RetryPolicy {
   Time not_before;
 
  private:
+  uint32_t late_stops() const;
+  uint32_t repeated_failures() const;
+
   std::map<std::string, Time> avoid_until_;
   std::vector<std::string> failed_hosts_;
-  std::map<uint64_t, uint32_t> stops_;  // by move
+  std::map<uint64_t, uint32_t> stops_;            // the late ones, by move
+  std::map<uint64_t, std::string> failed_stops_;  // the reason, by move
   std::set<uint64_t> moves_without_stats_;
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse

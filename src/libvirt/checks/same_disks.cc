@@ -1,6 +1,7 @@
 #include "libvirt/checks/same_disks.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/tpm.h"
+#include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -34,6 +36,18 @@ void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk
   const auto text = [](const OpenDisk& disk) { return disk.facts.SerializeAsString(); };
   if (std::ranges::equal(before, after, {}, text, text)) return;
   throw Error(Error::kConflict, "its disks were changed during its move");
+}
+
+// QEMU opens that file again by its path as it gives up its disks, in the pause. The XML of a
+// running domain names the file if it has one.
+void check_variables_exist(pugi::xml_node domain) {
+  if (!domain.child("os").child("nvram") && !has_writable_loader(domain)) return;
+  const Path path = variables_file_of(domain);
+  if (path.empty() || ::access(path.c_str(), F_OK) == 0 || errno != ENOENT) return;
+  throw Error(Error::kConflict,
+              "its file of firmware variables, {:.200}, has been deleted, so QEMU cannot migrate "
+              "it; shut it down and start it again",
+              path.string());
 }
 
 // A mirror may have the identity of its original. If a file there has another age, it is compared.
@@ -120,7 +134,9 @@ void reach_by_descriptor(std::string& xml, const OpenDisk& disk) {
 
 std::vector<OpenDisk> SourceDisks::find() const {
   return call(uri_, uuid_, [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
-    return find_open_disks(to, parse_xml(xml_of(get_domain(to, uuid))).child("domain"), qemu);
+    const pugi::xml_document xml = parse_xml(xml_of(get_domain(to, uuid)));
+    check_variables_exist(xml.child("domain"));
+    return find_open_disks(to, xml.child("domain"), qemu);
   });
 }
 

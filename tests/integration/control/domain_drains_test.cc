@@ -23,6 +23,36 @@ TEST_F(DomainDrainsTest, ADomainIsStoppedInVainThreeTimesAtMost) {
   });
 }
 
+TEST_F(DomainDrainsTest, ADomainsLastStopOutwaitsAPassingCause) {
+  test([&]() -> Task<> {
+    Time is_slow_until;
+    racks_->objection = [&](const proto::MoveOrder& order) {
+      if (order.stops_in_vain() < 2) is_slow_until = now() + 2s;
+      const bool is_late = order.stops_in_vain() < 2 || now() < is_slow_until;
+      return is_late ? std::optional(proto::MoveRecord::PAUSE) : std::nullopt;
+    };
+    const api::Drain done = co_await drain("r3", "r2");
+    EXPECT_EQ(done.refusals_size(), 0);
+    EXPECT_EQ(done.moves().committed(), 1);
+  });
+}
+
+TEST_F(DomainDrainsTest, AnAbortThatLosesNoHostExcusesNoStop) {
+  test([&]() -> Task<> {
+    std::vector<uint32_t> told;
+    racks_->objection = [&](const proto::MoveOrder& order) {
+      told.push_back(order.stops_in_vain());
+      return told.size() == 2 ? proto::MoveRecord::FAULT : proto::MoveRecord::PAUSE;
+    };
+    const Time began = now();
+    co_await drain("r3", "r2");
+    for (const char* rack : {"r2", "r3"}) {
+      if (cluster().racks.last_failure_at(rack) > began) co_return;  // as a starved one may
+    }
+    EXPECT_THAT(told, testing::ElementsAre(0, 1, 1, 2));
+  });
+}
+
 TEST_F(DomainDrainsTest, ADryRunPlansNoTwoDomainsOfOneNameOntoOneHost) {
   test([&]() -> Task<> {
     uint64_t number = 1;

@@ -65,7 +65,39 @@ TEST(RetryPolicy, CountsTheStopsThatADomainsMovesReport) {
   retry.note_stops(move);
   EXPECT_TRUE(retry.given_up());
   retry.reset_overruns();
+  EXPECT_TRUE(retry.given_up()) << "a neighbour's abort excuses no stop";
+  retry.excuse_stops();
   EXPECT_FALSE(retry.given_up());
+}
+
+// As DrainState does, which learns of the pause later.
+void fail_in_pause(RetryPolicy& retry, const std::string& reason) {
+  proto::MoveRecord move;
+  move.set_id(retry.attempts + 1);
+  move.set_outcome(proto::MoveRecord::ABORTED);
+  move.set_reason(reason);
+  retry.note_stops(move);
+  retry.note_abort(move, false, true);
+  retry.reset_overruns();
+  move.mutable_stats()->set_pause_us(1);
+  if (retry.moves_without_stats().contains(move.id())) retry.note_stops(move);
+}
+
+TEST(RetryPolicy, GivesUpOnADomainWhoseSwitchoverFailsThreeTimesAlike) {
+  RetryPolicy retry;
+  for (int stop = 0; stop < 3; ++stop) {
+    EXPECT_FALSE(retry.given_up());
+    fail_in_pause(retry, "QEMU cannot give up its disks");
+  }
+  EXPECT_TRUE(retry.given_up());
+  EXPECT_THAT(retry.why_given_up(), testing::ContainsRegex("3 times.*cannot give up its disks"));
+}
+
+TEST(RetryPolicy, HoldsNoPassingFaultInAPauseAgainstADomain) {
+  RetryPolicy retry;
+  for (const char* reason : {"b1 has gone", "libvirtd has gone", "b2 has gone"})
+    fail_in_pause(retry, reason);
+  EXPECT_EQ(retry.stops_in_vain(), 0);
 }
 
 TEST(RetryPolicy, CountsFaultsThoughEachPlanChoosesAnotherHost) {

@@ -352,6 +352,17 @@ TEST(PrecopyPolicy, SpendsALastStopOnceWaitingIsHopeless) {
   EXPECT_FALSE(policy.has_quick_rounds());
 }
 
+TEST(PrecopyPolicy, WaitsForNoRoundThatIdleHostsCannotMake) {
+  const DowntimeBudget budget(10ms);
+  PrecopyPolicy policy(budget, 8 * kGiB, 1);
+  policy.save_last_stop(1min);
+  PrecopyPolicy::Round round{.took = 4ms};
+  do {
+    round.now += round.took;
+  } while (policy.after_round(round) != Step::kSwitchOver);
+  EXPECT_LT(round.now, Time(1s));
+}
+
 TEST(LatePauses, AreForgottenInTimeAndUnderALongerLimit) {
   LatePauses late;
   const InstanceId guest{1};

@@ -288,7 +288,13 @@ proto::Inventory Inventory::current() const {
     definition.set_name(ledger::guest_name(definition.libvirt()));
   }
   for (const auto& [uuid, file] : files_.all()) {
-    if (claimed_.contains(uuid)) continue;
+    const auto instance = guests_.domain(uuid);
+    // A source reads its local disks again, which may take hours. Its paused copy must not pass for
+    // the guest meanwhile.
+    const bool has_spare = file.instance() != file.move() &&
+                           file.guest().libvirt().has_local_disks() && instance &&
+                           instance->vmm().is_held();
+    if (claimed_.contains(uuid) && !has_spare) continue;
     proto::Inventory::Fence& fence = *inventory.add_fences();
     fence.set_move(file.move());
     fence.set_guest(file.guest().name());
@@ -299,7 +305,6 @@ proto::Inventory Inventory::current() const {
     fence.set_is_shut_off(file.guest().libvirt().is_shut_off());
     const Motion motion =
         entries_.contains(uuid) ? entries_.at(uuid).listed.motion : Motion::kShutOff;
-    const auto instance = guests_.domain(uuid);
     fence.set_never_ran(never_ran_.contains(MoveId{file.move()}));
     fence.set_lacks_disks(lack_disks_.contains(MoveId{file.move()}));
     // An arrival is finished only after its handover. It is then the guest, even if a daemon has

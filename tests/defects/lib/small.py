@@ -32,11 +32,11 @@ MIGRATE = (
 )
 
 
-def run(case, hosts=(1, 2), **options):
+def run(case, hosts=(1, 2), make_fleet=Fleet, **options):
     """`case(lab, fleet)` returns whether the defect showed, and a verdict."""
     lab = Lab(new_folder())
     try:
-        shown, verdict = case(lab, Fleet(lab, hosts=hosts, **options))
+        shown, verdict = case(lab, make_fleet(lab, hosts=hosts, **options))
         status, verdict = int(bool(shown)), ("DEFECT: " if shown else "RIGHT: ") + verdict
     except Exception as error:
         traceback.print_exc()

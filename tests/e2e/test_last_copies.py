@@ -6,7 +6,7 @@ import subprocess
 import libvirt
 import pytest
 from harness import needs_root, wait_for
-from local_files import DESTINATION, SOURCE, THIRD, WRITTEN, LocalFleet, drive
+from local_files import DESTINATION, MIB, SOURCE, THIRD, WRITTEN, LocalFleet, drive
 from running_disks import RunningFleet
 from test_local_disk_faults import bring_back, hold_in, trouble_of
 from virt import move_files
@@ -39,7 +39,7 @@ def test_a_whole_copy_outlasts_a_source_that_comes_back_without_its_disks(lab, l
     assert fleet.assert_whole_on_one_host(content) == DESTINATION
 
 
-@pytest.mark.parametrize("fate", ["loses its disks", "loses all", "is deleted"])
+@pytest.mark.parametrize("fate", ["loses a disk", "loses its disks", "loses all", "is deleted"])
 def test_an_old_copy_expires_only_if_its_domain_has_disks_or_was_deleted(lab, fate):
     fleet = LocalFleet(lab)
     fleet.define_db()
@@ -47,6 +47,8 @@ def test_an_old_copy_expires_only_if_its_domain_has_disks_or_was_deleted(lab, fa
     wait_for(lambda: not move_files(lab))
     if fate == "is deleted":
         fleet.domain(DESTINATION, "db").undefine()
+    elif fate == "loses a disk":
+        (fleet.images(DESTINATION) / "db/data.raw").unlink()
     else:
         fleet.cut_power(DESTINATION)
         empty(fleet, DESTINATION, *["etc/qemu/db.xml"] * (fate == "loses all"))
@@ -55,6 +57,21 @@ def test_an_old_copy_expires_only_if_its_domain_has_disks_or_was_deleted(lab, fa
     reason = "may have lost it" if fate == "loses all" else "may lack its disks"
     wait_for(lambda: not fleet.hidden(SOURCE) or reason in fleet.log(SOURCE))
     assert len(fleet.hidden(SOURCE)) == len(WRITTEN) * (fate != "is deleted")
+
+
+@pytest.mark.parametrize("change", ["replaced", "removed"])
+def test_a_base_that_changes_at_the_destination_is_noticed(lab, change):
+    fleet = LocalFleet(lab)
+    content = fleet.define_db()
+    drain, released = hold_in(fleet, "copied")
+    (fleet.images(DESTINATION) / "base.raw").unlink()
+    if change == "replaced":
+        fleet.raw("base.raw", 64 * MIB, host=DESTINATION, seed="another")
+    released.set()
+    drain.wait(300)
+    wait_for(lambda: not move_files(lab))
+    (keeper,) = fleet.copies("db")
+    assert fleet.content(keeper) == content
 
 
 def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab):

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/absent.h"
 #include "base/guarded_file.h"
 #include "disks/custody.h"
 #include "disks/hints.h"
@@ -218,6 +219,8 @@ Task<FileOpened> ArrivingFiles::close(proto::CloseFile /*request*/) {
     if (!is_placed || !domain_.is_shut_off()) {
       to_compare_.push_back(index_);
       closed.set_next(FileOpened::COMPARE);
+    } else {
+      read_files_[path_] = co_await parts_.on_disk([&] { return copy->copy().status(); });
     }
   }
   if (closed.next() != FileOpened::COMPARE) co_await allow(index_);
@@ -231,10 +234,13 @@ Task<proto::Done> ArrivingFiles::compare(proto::CompareFile request) {
     throw Error(Error::kInvalid, "no file is waiting to be compared");
   step_ = Step::kBusy;
   const Path path = domain_.local_files(to_compare_.front()).path();
+  struct stat status{};
   const auto prove = [&] {
     const Path real = resolve_guarded(parts_.directories.on_host(path));
     const auto directory = std::make_shared<File>(File::open(real.parent_path(), O_DIRECTORY));
-    return disks::Original({directory, real}).proof_of_content(record_.move().id());
+    const disks::Original file({directory, real});
+    status = file.status();
+    return file.proof_of_content(record_.move().id());
   };
   std::string proof;
   const auto error = co_await try_await(parts_.on_disk(prove), proof);
@@ -248,6 +254,7 @@ Task<proto::Done> ArrivingFiles::compare(proto::CompareFile request) {
     throw refusal(fmt::format("has another base image or medium at {:.200}, with other content",
                               path.string()));
   }
+  if (domain_.is_shut_off()) read_files_[path] = status;
   co_await allow(to_compare_.front());
   to_compare_.pop_front();
   step_ = Step::kNextFile;
@@ -283,6 +290,18 @@ Task<> ArrivingFiles::hide_disks() {
 
 Task<> ArrivingFiles::require_places() {
   for (const auto& disk : disks_) co_await require_place(disk->copy().path());
+  if (read_files_.empty()) co_return;
+  const auto version = [](const struct stat& file) {
+    return std::tuple(file.st_ino, file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
+  };
+  co_await parts_.on_disk([&] {
+    for (const auto& [path, before] : read_files_) {
+      const auto found = stat_or_absent(parts_.directories.on_host(path));
+      if (found && version(*found) == version(before)) continue;
+      throw Error(Error::kConflict, "{:.200} was changed on {} during the move", path.string(),
+                  parts_.host.member.name());
+    }
+  });
 }
 
 }  // namespace gangway::agent

@@ -39,7 +39,9 @@ class ArrivingFiles {
   // Gives the disks their hidden names, and syncs that. Throws unless all files have arrived. The
   // move has its file here, so the Settler will look after them.
   Task<> hide_disks();
-  Task<> require_places();  // nothing has come to be in the way of the disks
+  // Nothing has come to be in the way of the disks, and nothing has changed the files that a domain
+  // which is shut off reads. A running one's are compared as its new QEMU has them open.
+  Task<> require_places();
   const std::vector<std::shared_ptr<IncomingCopy>>& disks() const {
     return disks_;
   }  // written ones
@@ -73,7 +75,8 @@ class ArrivingFiles {
   Path path_;      // empty until no other move brings it
   std::shared_ptr<IncomingCopy> copy_;
 
-  std::deque<int> to_compare_;  // read-only files that have their names here
+  std::deque<int> to_compare_;              // read-only files that have their names here
+  std::map<Path, struct stat> read_files_;  // as they were when they were placed or compared
   std::vector<std::shared_ptr<IncomingCopy>> disks_;
   guest::DomainHost::Prepared allowed_{.is_by_manager = false};
   std::shared_ptr<void> allowance_;

@@ -2,6 +2,7 @@
 
 #include "api/service.h"
 #include "base/pool.h"
+#include "control/requests/active_elsewhere.h"
 #include "control/requests/whereabouts.h"
 #include "control/state/own_uplink.h"
 #include "daemon/certificate_check.h"
@@ -51,6 +52,8 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
                      std::bind_front(&control::OwnUplink::await_room, &uplink));
   ledger_service.check_old_copy = std::bind_front(control::check_old_copy, std::ref(coordinator));
   ledger_service.locate_domain = std::bind_front(control::locate_domain, std::ref(coordinator));
+  ledger_service.active_elsewhere =
+      std::bind_front(control::active_elsewhere, std::ref(coordinator));
 
   network.listen();
   server.listen(host.api_address);

@@ -206,6 +206,12 @@ class DomainHost {
   // daemon, but not the boot. An empty reason lifts it. Neither call asks libvirtd.
   virtual void ban_starts(const std::string& /*reason*/) {}
   virtual bool bans_starts() { return false; }
+  // After a boot, the hook holds libvirt's autostarts for a while. These three ask no libvirtd. The
+  // first gives the names of the domains that have autostart, no process and no move file. The last
+  // lets all but those UUIDs start, and returns false if it is too late for that.
+  virtual std::vector<proto::LibvirtDomain> idle_autostarts() { return {}; }
+  virtual bool holds_autostarts() { return false; }
+  virtual bool release_autostarts(const std::vector<std::string>& /*barred*/) { return false; }
   // libvirt shows a parked autostart as on, and lets it be switched off. But a host that boots
   // without the hook does not act on it. Both are synced. The first asks no libvirtd.
   virtual void park_autostart(const proto::LibvirtDomain& domain) = 0;

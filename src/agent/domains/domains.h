@@ -31,6 +31,7 @@ class Domains {
  private:
   Task<> keep_hook();
   Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
+  Task<> require_no_second_copy();
   Task<> list_unmovable(proto::LibvirtAnswer& answer);
   Task<> list_domains(proto::LibvirtAnswer& answer);
   Task<proto::Done> shut_down(proto::ShutDownDomain request);

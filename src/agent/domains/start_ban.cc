@@ -10,7 +10,7 @@ using guest::DomainHost;
 
 constexpr Duration kAskInterval = 2s;
 
-Task<> StartBan::update() {
+Task<bool> StartBan::update() {
   const Semaphore::Permit turn = co_await one_update_.acquire();
   const std::string roll = (co_await ledger_.going_down()).roll();
   std::string reason;
@@ -25,6 +25,7 @@ Task<> StartBan::update() {
   co_await libvirt_.peek([&](DomainHost& host) { host.ban_starts(reason); });
   if (!roll.empty()) co_await libvirt_.run([](DomainHost& host) { host.install_hook(); });
   if (roll.empty() && std::exchange(may_stand_, false)) spdlog::info("domains may start again");
+  co_return !roll.empty();
 }
 
 Task<> StartBan::watch() {
@@ -32,7 +33,8 @@ Task<> StartBan::watch() {
     may_stand_ = true;
   for (;; co_await sleep(kAskInterval)) {
     if (!may_stand_) continue;
-    if (const auto error = co_await try_await(update()))
+    bool stands = false;
+    if (const auto error = co_await try_await(update(), stands))
       spdlog::debug("asking whether domains may start again: {}", error->what());
   }
 }

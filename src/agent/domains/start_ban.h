@@ -14,8 +14,9 @@ class StartBan {
  public:
   StartBan(Libvirt& libvirt, ledger::Client& ledger) : libvirt_(libvirt), ledger_(ledger) {}
 
-  // Makes the ban agree with the ledger. It throws if it cannot, and a ban that stands then stays.
-  Task<> update();
+  // Makes the ban agree with the ledger, and returns whether one stands. It throws if it cannot,
+  // and a ban that stands then stays.
+  Task<bool> update();
   // Never returns. It lifts a ban whose end the coordinator has not announced.
   Task<> watch();
 

@@ -160,6 +160,11 @@ void settle(Invocation& invocation, const Options& options) {
   const char* also = options.resume ? "-and-resume" : options.discard ? "-and-discard" : "";
   const auto settled = invocation.client().call<api::SettledVm>(
       "POST /v1/vms/" + options.name + "/settle" + also, request, kStarting);
+  if (settled.uuid().empty()) {
+    return invocation.show(
+        to_json(settled),
+        fmt::format("No host has {}. Its move has ended on {}.", options.name, options.host));
+  }
   invocation.show(
       to_json(settled),
       settled.active()
@@ -357,6 +362,7 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "start`\n"
       "works there. The other end of the move ends and undefines its copy.\n"
       "If the guest has run elsewhere since its pause, --resume corrupts its disks.\n"
+      "For a domain that has been deleted since, name the host that waits, and add --discard.\n"
       "Without --disk, it prints the command with the disks that the move recorded.\n"
       "raw:FILE or qcow2:FILE gives a file's format.");
   command = add(vm, "export-image", "Save an emulated guest's memory as of its last move, raw",

@@ -25,6 +25,10 @@ proto::DefineDomain trial_of(const Settlement& settlement, const Award& award) {
   proto::DefineDomain trial;
   *trial.mutable_award() = order_for(settlement.request, award);
   if (!settlement.why_not_saved) *trial.mutable_saved() = settlement.saved;
+  // A store that does not know a move may have the definition of an earlier one.
+  if (trial.has_saved() &&
+      std::ranges::count(settlement.moves, SettleFacts::Move::kUnknown, &UnsettledMove::kind) != 0)
+    trial.mutable_saved()->clear_saved_unix_ms();
   *trial.mutable_definition() = domain_of(settlement);
   trial.mutable_definition()->set_name(settlement.request.name());
   trial.set_only_check(true);
@@ -42,6 +46,16 @@ proto::DefineDomain question_for_definition(const proto::GuestDefinition& domain
   question.mutable_award()->set_as_it_is(true);
   question.set_only_check(true);
   return question;
+}
+
+// An end that is off may have the only definition. It must not count as the loser.
+proto::MoveRecord ended_without_domain(const proto::MoveRecord& move, const std::string& keeper,
+                                       proto::Verdict::Award order) {
+  order.set_is_done(true);
+  proto::MoveRecord ended = ledger::awarded(move, keeper, order);
+  ended.mutable_domain()->clear_unsettled();
+  ended.mutable_domain()->add_unsettled(keeper);
+  return ended;
 }
 
 }  // namespace
@@ -65,7 +79,7 @@ Task<> check_with_hosts(ClusterView& cluster, const Settlement& settlement, cons
     if (award.terms[i].takes_a_definition)
       co_await call_host(cluster, keeper, question_for_definition(domain));
   }
-  if (settlement.is_one_of_all) co_return;
+  if (settlement.is_one_of_all || award.ends_without_domain) co_return;
   proto::DefineDomain trial = trial_of(settlement, award);
   co_await call_host(cluster, keeper, trial);
   trial.mutable_award()->set_as_it_is(true);
@@ -92,8 +106,9 @@ Task<> write_award(ClusterView& cluster, const Settlement& settlement, const Awa
   Names hosts{keeper};
   for (size_t i = 0; i < award.terms.size(); ++i) {
     const auto& [kind, move, revision] = settlement.moves[i];
-    proto::MoveRecord next = award.terms[i].only_ends_wait ? ledger::cleared(move)
-                                                           : ledger::awarded(move, keeper, order);
+    proto::MoveRecord next = award.ends_without_domain ? ended_without_domain(move, keeper, order)
+                             : award.terms[i].only_ends_wait ? ledger::cleared(move)
+                                                             : ledger::awarded(move, keeper, order);
     next.mutable_domain()->set_cleared_boot_id(value_at(boots, keeper));
     if (award.terms[i].may_run) next.mutable_domain()->set_is_shut_off(false);
     if (kind == SettleFacts::Move::kUncommitted) {
@@ -114,8 +129,11 @@ Task<> write_award(ClusterView& cluster, const Settlement& settlement, const Awa
     ledger.hosts.expect(verdicts, host, ledger.hosts.revision(host));
     is_current &= value_at(ledger.hosts.readable(), host).record.boot_id() == value_at(boots, host);
   }
+  const char* what = award.ends_without_domain ? "is on no host, and its move has ended on "
+                     : award.resumes_on_word   ? "is to be resumed on "
+                                               : "is to stay on ";
   const Event event{settlement.actor, "settle", name, settlement.moves.back().record.gang(),
-                    (award.resumes_on_word ? "is to be resumed on " : "is to stay on ") + keeper};
+                    what + keeper};
   if (!is_current || !co_await cluster.term.write(std::move(verdicts), event))
     throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
   for (const UnsettledMove& move : settlement.moves)

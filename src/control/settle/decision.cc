@@ -28,12 +28,15 @@ class Case {
     if (moves_.empty()) return decide_repeat();
     if (const auto refusal = check_former_keepers()) return *refusal;
     if (const auto refusal = check_no_rival()) return *refusal;
-    if (const auto refusal = check_local_disks()) return *refusal;
+    if (request_.paused == PausedCopy::kDiscard && has_file_of_gone_domain(keeper_))
+      return Award{.ends_without_domain = true, .terms = std::vector<Award::Terms>(moves_.size())};
+    if (const auto refusal = check_local_disks()) return with_way_out(*refusal);
     if (request_.is_one_of_all) return award(/*as_it_is=*/true);
     if (const auto refusal = check_word()) return *refusal;
     Award given = award(has_latest_definition());
     if (given.as_it_is && request_.names_disks) return Refusal{kDisksAreKnown};
-    if (given.defines && facts_.saved == SettleFacts::kNotSaved) return Refusal{kNoSavedDefinition};
+    if (given.defines && facts_.saved == SettleFacts::kNotSaved)
+      return with_way_out({kNoSavedDefinition});
     // A host that runs the domain, or has yet to settle it, has not been called safe.
     if (facts_.keeper_may_go_down && own_.copy != Host::kHasProcess && !own_.file)
       return Refusal{kKeeperMayGoDown};
@@ -91,6 +94,24 @@ class Case {
   }
   // Only after check_word().
   bool resumes_keepers_copy() const { return holds_only_copy(keeper_) || resumes_on_word(); }
+
+  // Its owner may have deleted the domain while the store was lost, and nothing can bring it back.
+  bool has_file_of_gone_domain(const std::string& name) const {
+    const auto has_it = [](const auto& each) { return each.second.copy != Host::kNone; };
+    return std::ranges::none_of(facts_.hosts, has_it) &&
+           any_move([&](const Move& move) { return file_on(name, move) != nullptr; }) &&
+           every_move([&](const Move& move) {
+             return move.kind == Move::kUnknown &&
+                    (facts_.saved == SettleFacts::kNotSaved || has_local_disks(move));
+           });
+  }
+
+  Refusal with_way_out(Refusal refusal) const {
+    for (const auto& [name, host] : facts_.hosts) {
+      if (has_file_of_gone_domain(name)) refusal.discard_on = name;
+    }
+    return refusal;
+  }
 
   SettleDecision decide_repeat() const {
     if (facts_.is_moving) return Refusal{kStillMoving};

@@ -109,6 +109,8 @@ struct Award {
   bool as_it_is = false;         // the keeper runs the domain, or has its latest definition
   bool defines = false;          // the keeper gets the saved definition
   bool resumes_on_word = false;  // only the administrator says that its paused copy is the latest
+  // No host has the domain. The keeper only drops its move file, and no other end is told anything.
+  bool ends_without_domain = false;
   State state = kUnchecked;
   std::vector<Terms> terms;
 };
@@ -145,6 +147,7 @@ struct Refusal {
   Cause cause;
   std::set<std::string> hosts{};  // that stand in the way
   size_t move = 0;                // the index of the one that does, if any
+  std::string discard_on{};       // if the domain is gone: a host on which --discard helps
 };
 
 using SettleDecision = std::variant<Award, AlreadySettled, Refusal>;

@@ -6,8 +6,9 @@
 #include "control/places/cordons.h"
 
 namespace gangway::control {
+namespace {
 
-Error error_of(const Refusal& refusal, const ClusterView& cluster, const Settlement& settlement) {
+Error cause_of(const Refusal& refusal, const ClusterView& cluster, const Settlement& settlement) {
   const std::string& name = settlement.request.name();
   const std::string& keeper = settlement.request.host();
   const std::string host = refusal.hosts.empty() ? "" : *refusal.hosts.begin();
@@ -114,6 +115,15 @@ Error error_of(const Refusal& refusal, const ClusterView& cluster, const Settlem
               ledger::move_name(move().id())};
   }
   std::abort();
+}
+
+}  // namespace
+
+Error error_of(const Refusal& refusal, const ClusterView& cluster, const Settlement& settlement) {
+  Error cause = cause_of(refusal, cluster, settlement);
+  if (refusal.discard_on.empty()) return cause;
+  return {cause.kind(), "{}. If it has been deleted, run `gangway vm settle {} --on {} --discard`",
+          cause.what(), settlement.request.name(), refusal.discard_on};
 }
 
 }  // namespace gangway::control

@@ -87,12 +87,14 @@ std::optional<Award> require_award(const ClusterView& cluster, const Settlement&
   return award != nullptr ? std::optional(*award) : std::nullopt;
 }
 
-Task<> settle(ClusterView& cluster, const Settlement& settlement) {
+// Returns whether there is a domain for the keeper to have.
+Task<bool> settle(ClusterView& cluster, const Settlement& settlement) {
   const std::optional<Award> award = require_award(cluster, settlement);
-  if (!award) co_return;
+  if (!award) co_return true;
   co_await check_with_hosts(cluster, settlement, *award);
   require_award(cluster, settlement);  // the keeper may have been cordoned meanwhile
   co_await write_award(cluster, settlement, *award);
+  co_return !award->ends_without_domain;
 }
 
 // Waits until the hosts that have answered with a copy, and have lost it, list it no more. One that
@@ -154,17 +156,18 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
   }
   if (settlement.moves.empty()) settlement.moves = returned_transient(cluster, uuid, keeper);
   if (!settlement.moves.empty()) co_await read_saved_definition(cluster.ledger, settlement);
-  co_await settle(cluster, settlement);
+  const bool has_domain = co_await settle(cluster, settlement);
 
   const auto is_done = [&] { return unsettled_on(cluster.records, keeper, uuid).empty(); };
   const bool has_settled = co_await cluster.term.until(is_done, kKeeperTimeout);
   const HostAnswer after = co_await ask_host(cluster, keeper);
-  if (!has_settled || !after.listing || !after.listing->domains.contains(uuid) ||
+  if (!has_settled || !after.listing || (has_domain && !after.listing->domains.contains(uuid)) ||
       fence_of(*after.listing, uuid) != nullptr) {
     throw Error(Error::kUnknown,
                 "{} is given to {}, which has not yet said that it has it; see `gangway vm list`",
                 name, keeper);
   }
+  if (!has_domain) co_return api::SettledVm();
   co_await await_losers(cluster, survey.hosts, uuid, keeper, now() + kTidyingTimeout);
   api::SettledVm reply;
   reply.set_uuid(uuid);

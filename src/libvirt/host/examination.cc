@@ -7,7 +7,9 @@
 #include <regex>
 
 #include "libvirt/connection/xml.h"
+#include "libvirt/host/lock_manager.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/reach.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -38,14 +40,18 @@ bool lacks_locks(const pugi::xpath_node& disk) {
 
 // A host whose system disk is restored starts the domains that it had then, wherever they run now.
 void check_locks(virConnectPtr connection, proto::ExaminedHost& found) {
-  if (has_line("/etc/libvirt/qemu.conf", R"(^\s*lock_manager\s*=\s*.(lockd|sanlock))")) return;
+  const LockManager manager("/etc/libvirt", is_on_shared_storage);
   proto::Finding finding;
   for (const DomainHandle& domain : list_domains(connection, VIR_CONNECT_LIST_DOMAINS_AUTOSTART)) {
     try {
       const pugi::xml_document xml = parse_xml(xml_of(domain));
       const auto disks = xml.select_nodes(
           "domain/devices/disk[source and not(readonly or shareable or @type='volume')]");
-      if (std::any_of(disks.begin(), disks.end(), lacks_locks))
+      const bool is_running = state_of(domain.get()).state == VIR_DOMAIN_RUNNING;
+      const auto is_open = [&](const pugi::xpath_node& disk) {
+        return lacks_locks(disk) && !manager.protects(disk.node(), is_running);
+      };
+      if (std::any_of(disks.begin(), disks.end(), is_open))
         finding.add_guests(virDomainGetName(domain.get()));
     } catch (const Error&) {
       continue;  // it has just gone, or is arriving
@@ -54,7 +60,9 @@ void check_locks(virConnectPtr connection, proto::ExaminedHost& found) {
   if (finding.guests().empty()) return;
   finding.set_topic("locks");
   finding.set_text("it has autostart, and no lock keeps a second host from writing to its disks");
-  finding.set_remedy("Set up `lock_manager` in /etc/libvirt/qemu.conf, with a shared lockspace.");
+  finding.set_remedy(
+      "Set up `lock_manager` in /etc/libvirt/qemu.conf, with a lockspace on shared storage. Then "
+      "restart libvirtd and the domain. A disk on the network needs a <lease>.");
   *found.add_findings() = std::move(finding);
 }
 

@@ -17,6 +17,7 @@
 #include "libvirt/checks/unplugged.h"
 #include "libvirt/connection/domain_events.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/host/autostart_check.h"
 #include "libvirt/host/examination.h"
 #include "libvirt/host/settled_definition.h"
 #include "libvirt/host/start_hook.h"
@@ -51,6 +52,7 @@ class Host final : public guest::DomainHost {
 
   std::vector<Listed> list() override {
     std::vector<Listed> listed = ask_host("listing domains", "", libvirt::list);
+    note_autostarts_are_over();
     std::erase_if(listed, [](const Listed& each) {
       return each.motion == Motion::kShutOff && is_placeholder(each.name);
     });
@@ -384,6 +386,12 @@ class Host final : public guest::DomainHost {
 
   void ban_starts(const std::string& reason) override { set_start_ban(reason); }
   bool bans_starts() override { return has_start_ban(); }
+
+  std::vector<proto::LibvirtDomain> idle_autostarts() override { return find_idle_autostarts(); }
+  bool holds_autostarts() override { return are_autostarts_held(); }
+  bool release_autostarts(const std::vector<std::string>& barred) override {
+    return libvirt::release_autostarts(barred);
+  }
 
   void park_autostart(const proto::LibvirtDomain& domain) override {
     libvirt::park_autostart(domain.name());

@@ -24,7 +24,8 @@ namespace {
 
 struct Settling {
   std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
-  void name_disks(pugi::xml_node domain) const;
+  Error cannot_advise(const DiskFiles& own, const DiskFiles& saved) const;
+  void name_disks(pugi::xml_node domain, bool is_own) const;
   void require_own_state(const DomainHandle& own) const;
   void require_same_as_saved(const DomainHandle& own) const;
   void keep_as_it_is(const DomainHandle& own) const;
@@ -58,7 +59,25 @@ std::map<Path, std::string> Settling::disputed_formats(pugi::xml_node domain,
   return disputed;
 }
 
-void Settling::name_disks(pugi::xml_node domain) const {
+// It has no command that is ready to run, since either file may be a base image by now.
+Error Settling::cannot_advise(const DiskFiles& own, const DiskFiles& saved) const {
+  std::string known, options;
+  for (const auto& [whose, files] : {std::pair{host, own}, {"the store", saved}}) {
+    for (const auto& [target, file] : files)
+      known += fmt::format("{} {} has {}={}", known.empty() ? ":" : ";", whose, target, file);
+  }
+  for (const auto& [target, file] : own.empty() ? saved : own)
+    options += fmt::format(" --disk {}=FILE", target);
+  return {Error::kConflict,
+          "its definition may be out of date, and Gangway cannot tell which files the guest wrote "
+          "last{}. Find those, and run `gangway vm settle {} --on {}{}`",
+          known,
+          guest,
+          host,
+          options};
+}
+
+void Settling::name_disks(pugi::xml_node domain, bool is_own) const {
   DiskFiles named(request.award().disks().begin(), request.award().disks().end());
   const DiskFiles own = written_disks_of(connection, domain);
   set_disks(connection, domain, named, {allowed.begin(), allowed.end()});
@@ -76,6 +95,16 @@ void Settling::name_disks(pugi::xml_node domain) const {
         file.string(), format, host);
   }
   DiskFiles saved = written_disks_of(connection, xml.first_child());
+  const int64_t at = request.saved().saved_unix_ms();
+  // An end of the move has a definition that is no older than that move, and may be newer than the
+  // store's. Any other host depends on the store's, which has a time only if it is from that move.
+  const bool is_end = is_own && std::filesystem::exists(Path(kMoveFiles) / uuid);
+  const auto differs = [&](const auto& disk) {
+    return !named.contains(disk.first) && saved.contains(disk.first) &&
+           saved[disk.first] != disk.second;
+  };
+  if (is_end ? std::ranges::any_of(own, differs) : at == 0)
+    throw cannot_advise(is_own ? own : DiskFiles(), saved);
   std::string options;
   for (const auto& [target, file] : own) {
     named.try_emplace(target, saved.contains(target) ? saved[target] : file);
@@ -84,7 +113,6 @@ void Settling::name_disks(pugi::xml_node domain) const {
     options += fmt::format(" --disk {}='{}'", target,
                            absl::StrReplaceAll(named[target], {{"'", "'\\''"}}));
   }
-  const int64_t at = request.saved().saved_unix_ms();
   throw Error(
       Error::kConflict,
       "its definition may be out of date: it is from its move{}, and Gangway cannot know of "
@@ -148,7 +176,7 @@ void Settling::change_own(const DomainHandle& own) const {
   const pugi::xml_document xml =
       parse_xml(xml_of(own, VIR_DOMAIN_XML_SECURE | (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE
                                                                      : VIR_DOMAIN_XML_MIGRATABLE)));
-  name_disks(xml.first_child());
+  name_disks(xml.first_child(), /*is_own=*/true);
   if (request.only_check()) return;
   if (request.saved().author() == host) put_back_tpm_of_spare(xml.first_child());
   define(connection, print_xml(xml.first_child()));
@@ -175,7 +203,7 @@ void Settling::define_saved() const {
   const ArrivalClaim claim(unpack_xml(request.saved()));
   require_state(xml.child("domain"), request, host, is_foreign);
   const std::set<std::string> saved = accesses_of(connection, xml.child("domain"));
-  name_disks(xml.child("domain"));
+  name_disks(xml.child("domain"), /*is_own=*/false);
   Allowed vouched = allowed;  // its author has shown nothing about the files that were named
   for (const std::string& access : accesses_of(connection, xml.child("domain"))) {
     if (!saved.contains(access) && !access.starts_with("use "))

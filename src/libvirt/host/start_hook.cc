@@ -10,6 +10,7 @@
 
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/host/autostart_check.h"
 #include "libvirt/migration/arrival_note.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/save_fifo.h"
@@ -36,6 +37,7 @@ constexpr char kScript[] = R"sh(#!/bin/sh
 # and from taking the disks away from a guest when the spare copy of its move ends. It also notes
 # whether an arriving domain could have run before it ended. While a roll may switch this host
 # off, it lets no domain start. As libvirtd starts, it frees any QEMU that a move holds still.
+# After a boot, an autostart waits briefly for gangwayd to find out whether another host runs it.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$0" != {1} ] || {{ cat /proc/$PPID/stat >{6}$$ && mv {6}$$ "{6}$(cat /proc/$PPID/comm)"; }}
 {7}
@@ -47,6 +49,9 @@ while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do
 [ "$2 $3" = "prepare begin" ] || exit 0
 [ ! -f {9} ] || {{ cat {9} >&2; exit 1; }}
 IFS='<>' read -r indent tag title rest
+[ -f "{0}/$uuid" ] || {{
+{11}
+}}
 [ -f "{0}/$uuid" ] || [ "$tag $title" = "title {4}" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1
@@ -71,10 +76,10 @@ bool has_libvirtd_run_it() {
 
 void write_start_hook() {
   namespace fs = std::filesystem;
-  const std::string script =
-      fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot,
-                  kPlaceholderTitle, script_for_spare_marks(), kReceipt, script_for_left_mounts(),
-                  script_for_arrivals(), kStartBan, script_for_held_saves());
+  const std::string script = fmt::format(
+      kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot, kPlaceholderTitle,
+      script_for_spare_marks(), kReceipt, script_for_left_mounts(), script_for_arrivals(),
+      kStartBan, script_for_held_saves(), script_for_autostarts());
   if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return;
   spdlog::info("writing libvirt's hook {}", kHook);
   // libvirtd may have reloaded while the hook was gone.

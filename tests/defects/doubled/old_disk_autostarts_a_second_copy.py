@@ -1,10 +1,11 @@
-"""A domain with autostart is shut off on its host, and the host's disk is saved. The domain is started, and its host is
-drained. The host is switched off, and comes back with that old disk. libvirt must not start a second copy.
-The disk is a LUN, so no host sees another's locks. With `control` the host comes back with its disk as it was.
-With `home` nothing is drained: the domain gets an overlay, and must not be booted on its base image.
+"""A domain with autostart is shut off on its host, and the host's disk is saved. The domain is started, and gets an overlay.
+The host is switched off, and comes back with that old disk. The domain must not be booted on its base image.
+With `control` the host comes back with its disk as it was.
+With `drained` the host is drained instead, and must not start a second copy. That case is fixed.
+Its disk is a LUN, so no host sees another's locks.
 """
 
-# Open: libvirt starts what its disk tells it to, as after `virsh migrate`.
+# Open: libvirt starts what its disk tells it to, unless another host runs that domain.
 
 # Breaks: B2 H4 B4
 
@@ -28,7 +29,7 @@ from old_disk import cut_power_and_go_back, save_disk
 from small import A, drain, run, soon
 from virt import qemu_processes
 
-AT_HOME = "home" in sys.argv
+AT_HOME = "drained" not in sys.argv
 
 
 def case(lab, fleet):

@@ -236,6 +236,14 @@ struct Promises {
 
   const char* broken() const {
     if (const char* promise = broken_about_hosts()) return promise;
+    if (award.ends_without_domain) {
+      const auto has_it = [](const auto& host) { return host.second.copy != Host::kNone; };
+      const bool is_gone = std::ranges::none_of(in.hosts, has_it) && own.file &&
+                           !has([](const Move& move) { return move.kind != Move::kUnknown; });
+      return is_gone && in.request.paused == PausedCopy::kDiscard && !award.defines
+                 ? nullptr
+                 : "a domain is given up although a host may have it";
+    }
     const auto has_them_elsewhere = [&](const Move& move) {
       return !move.disks_host.empty() && move.disks_host != keeper;
     };
@@ -322,6 +330,21 @@ TEST(SettleDecision, FindsTheCurrentDisksOfAMoveThatTheStoreHasLost) {
   EXPECT_EQ(owners(settled, fenced), "from");
   for (const Host& other : {empty, off})
     EXPECT_EQ(owners(fenced, other) + owners(other, fenced), "");
+}
+
+TEST(SettleDecision, EndsTheLostMoveOfADeletedDomainOnlyWithDiscard) {
+  for (const bool has_local_disks : {false, true}) {
+    MoveFile file = kHeld;
+    file.has_local_disks = has_local_disks;
+    SettleFacts facts{
+        .request = {"to"},
+        .hosts = {{"from", {Host::kListed, Host::kNone, file}}, {"to", {Host::kListed}}},
+        .moves = {move_of(Move::kUnknown, "")},
+        .saved = has_local_disks ? SettleFacts::kPersistent : SettleFacts::kNotSaved};
+    EXPECT_EQ(std::get<Refusal>(decide(facts)).discard_on, "from");
+    facts.request = {"from", PausedCopy::kDiscard};
+    EXPECT_TRUE(std::get<Award>(decide(facts)).ends_without_domain);
+  }
 }
 
 TEST(SettleDecision, AcceptsATornCopyOnNobodysWord) {

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/coordinator/coordinator.h"
+#include "proto/domains.pb.h"
+
+namespace gangway::control {
+
+// Those of the domains that another host than the caller runs, or ran when it last answered. The
+// caller would autostart them. Loop only.
+Task<proto::Inventory> active_elsewhere(Coordinator& coordinator, proto::Inventory asked,
+                                        std::string caller);
+
+}  // namespace gangway::control

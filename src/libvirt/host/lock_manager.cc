@@ -1,0 +1,59 @@
+#include "libvirt/host/lock_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+
+#include "page/digest.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// Empty if the file does not set it.
+std::string setting_in(const Path& file, const std::string& key) {
+  const std::regex wanted(fmt::format(R"re(^\s*{}\s*=\s*["']?([^"'#]*[^"'#\s]))re", key));
+  std::ifstream lines(file);
+  std::smatch found;
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line, found, wanted)) return found[1];
+  }
+  return "";
+}
+
+}  // namespace
+
+LockManager::LockManager(const Path& settings, std::function<bool(const Path&)> is_shared)
+    : is_shared_(std::move(is_shared)), name_(setting_in(settings / "qemu.conf", "lock_manager")) {
+  if (name_ != "lockd" && name_ != "sanlock") name_.clear();
+  const auto setting = std::bind_front(setting_in, settings / fmt::format("qemu-{}.conf", name_));
+  if (name_ == "lockd") {
+    locks_disks_ = setting("auto_disk_leases") != "0";
+    lockspace_ = setting("file_lockspace_dir");
+    lockspaces_by_id_ = {setting("lvm_lockspace_dir"), setting("scsi_lockspace_dir")};
+  } else if (name_ == "sanlock") {
+    locks_disks_ = setting("auto_disk_leases") == "1";
+    lockspace_ = setting("disk_lease_dir");
+    if (lockspace_.empty()) lockspace_ = "/var/lib/libvirt/sanlock";
+  }
+}
+
+// Without a lockspace, virtlockd locks the disk's own path, as QEMU does already. For a block
+// device that is this host's own node. Neither manager locks a disk on the network.
+bool LockManager::protects(pugi::xml_node disk, bool is_running) const {
+  if (name_.empty()) return false;
+  if (disk.parent().child("lease")) return true;
+  const std::string path = disk.select_node("source/@file|source/@dev").attribute().value();
+  if (!locks_disks_ || path.empty()) return false;
+  const auto is_shared = [&](const Path& folder) { return !folder.empty() && is_shared_(folder); };
+  if (disk.select_node("source/@dev") && std::ranges::any_of(lockspaces_by_id_, is_shared))
+    return true;
+  if (!is_shared(lockspace_)) return false;
+  // A domain has no lease if it was started before libvirtd had read these settings.
+  const page::Digest lease = page::sha256(as_bytes(path));
+  return name_ != "lockd" || !is_running ||
+         std::filesystem::exists(lockspace_ / fmt::format("{:02x}", fmt::join(lease.bytes, "")));
+}
+
+}  // namespace gangway::libvirt

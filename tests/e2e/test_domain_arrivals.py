@@ -334,6 +334,20 @@ def test_the_reported_pause_is_what_the_guest_felt_even_if_its_source_hears_late
     assert int(move["known_pause_us"]) == pytest.approx(felt_us(lab, "web"), abs=1e6)
 
 
+def test_the_reported_pause_is_what_the_guest_felt_even_if_libvirtd_answers_late(lab):
+    start(lab, Fleet(lab, (1, 1)), "web")
+    with drain_held(lab, "web", "resumed") as (drain, _, destination):
+        processes.freeze([libvirtd := libvirtd_of(lab, destination)])
+    let_go_ns = time.monotonic_ns()  # its log has the resume before that
+    time.sleep(6)  # the length of the fault
+    os.kill(libvirtd, signal.SIGCONT)
+    assert drain.wait(300) == 0
+    (move,) = moves(lab)
+    resumed = next(line for line in lab.log("web") if line.get("loaded"))
+    felt = felt_us(lab, "web") + (let_go_ns - resumed["monotonic_ns"]) / 1000
+    assert 0 < int(move["known_pause_us"]) < felt + 4e6
+
+
 def test_a_pause_whose_end_no_daemon_saw_is_reported_as_a_lower_bound(lab):
     start(lab, Fleet(lab), "web")
     drain, _, _ = handed_over(lab, "web")

@@ -78,3 +78,15 @@ def test_a_domain_keeps_its_variables_and_its_tpm_though_its_destination_loses_p
     start_when_settled(fleet.domain(keeper, "uefi"))
     assert ENTRY in variables_on(lab, keeper).read_bytes()
     assert fleet.tpm_certificate(keeper, "uefi") == certificate
+
+
+def test_a_domain_whose_variables_were_deleted_is_refused_before_any_stop(lab):
+    fleet = Fleet(lab, (1, 1))
+    domain = start(lab, fleet, "uefi")
+    domain.destroy()
+    fleet.connection(SOURCE).defineXML(domain.XMLDesc().replace("</os>", UEFI)).create()
+    wait_for(lambda: lab.vms().get("uefi", {}).get("state") == "running")
+    variables_on(lab, SOURCE).unlink()
+    for options in (["--dry-run"], []):
+        assert "has been deleted" in fleet.drain("r01", *options, status=3)
+    assert lab.log("uefi")[-1]["event"] == "start"

@@ -282,6 +282,7 @@ void Member::start_empty(const Members& cluster, std::optional<uint64_t> learner
 void Member::check_can_start_empty() const {
   check_installed_etcd();
   files_.check_room(StoreDirectory::Room::kToRejoin);
+  replace_unsynced_file(files_.path() / "writable", "");
 }
 
 void Member::check_can_start_again() const {

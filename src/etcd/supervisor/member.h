@@ -24,6 +24,7 @@ std::string client_address_in(const std::string& peer_url);
 //   shown.pem       the certificates that the members have used; see admissions.h
 //   admitted.pem    the only ones that etcd accepts from members, while one is shut out
 //   run-dir         names the last run_dir, for a supervisor that is started without one
+//   writable        is written before a rejoin, to find a disk that has turned read-only
 //
 // Every call blocks, briefly, and throws Error.
 class Member {

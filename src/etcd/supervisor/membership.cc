@@ -108,11 +108,11 @@ Task<> Membership::take_turn(const PeerStates& answering) {
   if (outcome.succeeded) co_return;
   const Entry turn = outcome.found[kTurnKey];
   if (turn.value != settings_.name) {
-    if (std::exchange(idle_turn_, turn.revision) != turn.revision || answering.contains(turn.value))
-      idle_since_ = now();
+    const bool is_in_use = answering.contains(turn.value) && answering.at(turn.value).running();
+    if (std::exchange(idle_turn_, turn.revision) != turn.revision || is_in_use) idle_since_ = now();
     if (now() < idle_since_ + kTurnLapses)
       throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.value);
-    spdlog::warn("{} has fallen silent while it was rejoining, and loses its turn", turn.value);
+    spdlog::warn("{} has stopped rejoining, and loses its turn", turn.value);
     co_await remove_silent_voter(turn.value);
   }
   take.expect[kTurnKey] = turn.revision;

@@ -22,7 +22,7 @@ class Membership {
   //
   // Members take turns at this, from here until finish_rejoin(), so that the store is never more
   // than one voter short. plan_recovery() counts on that. The turn of a supervisor that has long
-  // not been among those `answering` is taken from it.
+  // neither renewed it nor been among those `answering` with a running etcd is taken from it.
   //
   // A member of this name at another address is removed only if no supervisor that serves has that
   // name at another address than this host's. Otherwise this may be the machine that was replaced.
@@ -75,7 +75,7 @@ class Membership {
   net::Credentials& credentials_;
   Client all_;
   Client own_;
-  Revision idle_turn_ = 0;  // another's, whose supervisor has been silent ever since
+  Revision idle_turn_ = 0;  // another's, whose supervisor has not used it since
   Time idle_since_;
 };
 

@@ -98,7 +98,9 @@ Task<> Removal::disconnect(std::string from, proto::DisconnectMember order) {
       co_await network_.shared(from, address_of(settings_.members.at(from), Port::kSupervisor));
   co_await supervisor->call<proto::Done>(order);
   co_await retry([&]() -> Task<> {
-    if (!(co_await supervisor->call<proto::SupervisorState>(proto::AskSupervisor())).serving())
+    // One that does not start by itself may be waiting for this removal, in order to rejoin.
+    const auto state = co_await supervisor->call<proto::SupervisorState>(proto::AskSupervisor());
+    if (state.running() && !state.serving())
       throw Error(Error::kUnknown, "the member of {} does not serve; see its log", from);
   });
 }

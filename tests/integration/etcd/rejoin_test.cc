@@ -1,4 +1,7 @@
 // Rejoining, in stores that are larger than those of the other tests.
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+
 #include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
 #include "support/store_cluster.h"
@@ -58,6 +61,38 @@ TEST(Supervisor, AMemberThatDiedWhileRejoiningDoesNotBlockTheOthers) {
     cluster.start(4);
     co_await cluster.healthy(5);
     EXPECT_EQ(co_await cluster.get("key"), "kept");
+  });
+}
+
+// While it lives, not even root can add, rename or remove a file in that directory.
+class ReadOnly {
+ public:
+  explicit ReadOnly(const Path& directory) : directory_(File::open(directory, O_RDONLY)) {
+    ioctl(directory_.descriptor(), FS_IOC_GETFLAGS, &usual_);
+    int flags = usual_ | FS_IMMUTABLE_FL;
+    is_set_ = ioctl(directory_.descriptor(), FS_IOC_SETFLAGS, &flags) == 0;
+  }
+  ~ReadOnly() { ioctl(directory_.descriptor(), FS_IOC_SETFLAGS, &usual_); }
+  bool is_set() const { return is_set_; }
+
+ private:
+  const File directory_;
+  int usual_ = 0;
+  bool is_set_ = false;
+};
+
+TEST(Supervisor, AMemberWhoseDiskHasTurnedReadOnlyDoesNotBlockTheOthers) {
+  StoreCluster cluster(5);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(5);
+    co_await die_as_a_learner(cluster, 4);
+  });
+  const ReadOnly disk(cluster.disk(4) / "store");
+  if (!disk.is_set()) GTEST_SKIP() << "it needs root, and a file system with chattr +i";
+  run([&]() -> Task<> {
+    cluster.start(4);
+    co_await reboot(cluster, 0);
+    co_await cluster.healthy(4);
   });
 }
 

@@ -1,6 +1,7 @@
 // Control hosts that are removed for good, and the even number of voters that they leave.
 #include "etcd/supervisor/removal.h"
 
+#include "etcd/supervisor/quorum_recovery.h"
 #include "support/store_cluster.h"
 
 namespace gangway::etcd {
@@ -78,6 +79,25 @@ TEST(Supervisor, ARemovedMemberRejoinsOnlyOnceTheOthersListIt) {
     }
     co_await cluster.healthy(3);
     EXPECT_EQ(co_await cluster.get("key"), "kept");
+  });
+}
+
+// That member cannot rejoin while the store has a seat that it does not know.
+TEST(Supervisor, ARemovalDoesNotWaitForAMemberThatHasRebooted) {
+  StoreCluster cluster(5);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(5);
+    const Members left = co_await unlist(cluster, 4);
+    cluster.wipe(4);
+    cluster.cut_power(3);
+    std::filesystem::remove(cluster.disk(3) / "store/current");  // which healthy() looks for
+    cluster.start(3, "", left);
+    auto& network =
+        StoreCluster::forever<net::Network>(cluster.credentials(0), cluster.address(22000), 60s);
+    while ((co_await poll_peers(network, left)).size() < 4) co_await sleep(20ms);
+    co_await remove(cluster, 4, left);
+    co_await cluster.healthy(4);
+    EXPECT_EQ(co_await seats_of(cluster), 4);
   });
 }
 

@@ -6,6 +6,7 @@
 #include "ledger/rules/proofs.h"
 #include "ledger/server/disputes.h"
 #include "ledger/server/election.h"
+#include "proto/roster.pb.h"
 #include "support/store_cluster.h"
 
 namespace gangway::ledger {
@@ -228,6 +229,29 @@ TEST_F(ServiceTest, AnotherMachineGetsTheNameOfAHostWithGuestsOnlyOnceThatIsProv
     co_await cluster_.put(ledger().power.key("source"), off.SerializeAsString());
     for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
     EXPECT_FALSE(co_await register_as("twin", 2));
+  });
+}
+
+TEST_F(ServiceTest, AnotherMachineDoesNotGetTheNameOfAHostWhoseDomainsAreAtRest) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto register_as = [&](std::string boot, uint64_t machine) -> Task<bool> {
+      for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
+      proto::HostRecord record = record_of("destination", boot);
+      record.set_machine(machine);
+      const auto refusal = co_await try_await(
+          settle([this, record] { return destination_->register_host(record); }));
+      EXPECT_TRUE(!refusal || refusal->kind() == Error::kDenied);
+      co_return !refusal;
+    };
+    EXPECT_TRUE(co_await register_as("boot", 1));
+    proto::Roster roster;
+    roster.add_active()->set_guest("db");
+    co_await cluster_.put("/gangway/rosters/destination", roster.SerializeAsString());
+    EXPECT_FALSE(co_await register_as("twin", 2));
+    EXPECT_TRUE(co_await register_as("rebooted", 1));
+    co_await cluster_.put("/gangway/rosters/destination", "");  // it has been drained
+    EXPECT_TRUE(co_await register_as("reinstalled", 2));
   });
 }
 

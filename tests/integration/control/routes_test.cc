@@ -69,6 +69,26 @@ TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostReturnToItsRack) {
   });
 }
 
+TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostWaitForTheLastOfSeveralDrainedRacks) {
+  test([&]() -> Task<> {
+    co_await racks_->add_guests("r2", 1, kGuest);
+    co_await coordinator().catch_up();
+    api::DrainRequest both = request("r1");
+    both.add_places("r2");
+    co_await finish(co_await start(both));
+    co_await go_away("r2-h03");
+    api::ForgetHost forget;
+    forget.set_host("r2-h03");
+    co_await cluster_api().forget_host(forget, "ada");
+    for (const auto& [rack, guests] : {std::pair("r1", 12), std::pair("r2", 3)}) {
+      api::DrainRequest back;
+      back.add_return_to(rack);
+      co_await finish(co_await start(back));
+      EXPECT_EQ(guests_in(rack), guests);
+    }
+  });
+}
+
 TEST_F(CoordinatorTest, AHostsOwnDrainCountsAfterItsCordonHasEndedWithItsRacks) {
   test([&]() -> Task<> {
     for (const auto* place : {"r1-h01", "r1"}) co_await drain(place, "r2");

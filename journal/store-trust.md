@@ -17,7 +17,7 @@ Only the last option was built, so the others have no numbers.
 | **Take etcd's sockets with `pidfd_getfd`, and shut them down** | Kept. A parent may do that from Linux 5.6 on. It costs nothing between revocations, and no vote |
 
 Connections end 2 to 3 s after the list has changed, so that certificates which came with it are loaded first. etcd's connection to itself, for its JSON gateway, stays: gRPC would retry it with a back-off of up to two minutes.
-Where the kernel refuses the call, as under Yama's `ptrace_scope` 2, the members restart in turn. No test runs that path.
+Where the kernel refuses the call, as under Yama's `ptrace_scope` 2, the members restart in turn. That was tried once, with the call made to fail; no test runs it.
 
 For expiry, a supervisor knows the dates of the certificates that members have shown. For all others, it ends each connection after 30 to 60 minutes. [That gap is open](bugs/unknown-expired-certificate-keeps-its-connection-to-etcd.md).
 

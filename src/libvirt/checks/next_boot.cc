@@ -71,6 +71,9 @@ NextBoot::NextBoot(virConnectPtr connection, pugi::xml_node definition, pugi::xm
     } else if (may_be_copy && is_local_storage(*identity) &&
                std::filesystem::is_regular_file(path)) {
       if (!item.is_optional) copies_.insert(name);
+      // A move that must compare a file cannot change its destination. A kernel is compressed, so
+      // its sample tells it from another.
+      if (item.kind == kKernel && running) continue;
       images_[name] = path;
       needs_.insert("unopened " + name);
     } else if (!item.is_optional) {

@@ -205,23 +205,18 @@ Routes routes_of_return(const Records& records, const Names& places) {
     }
   }
   // Where a guest returns to that this move took away, or an empty text. If its host has been
-  // forgotten, that is the rack which was drained. No record says which of several, so it then
-  // waits for the last of them.
+  // forgotten, that is the rack which was drained. No record says which of several, so its route
+  // then leads to that host, and the return names it as one that stays away.
   const auto home_of = [&](const proto::MoveRecord* move) -> std::string {
     if (value_at(homes, move->gang()).contains(move->source())) return move->source();
     const auto& drained = records.ledger.drains.find(move->gang())->places();
-    if (!homes.contains(move->gang()) || records.ledger.hosts.revision(move->source()) != 0 ||
-        has(drained, move->source()))
-      return "";
-    const auto returns_later = [&](const std::string& place) {
-      return records.racks().contains(place) && !places.contains(place) &&
-             records.place(place).cordoned();
-    };
-    if (std::ranges::any_of(drained, returns_later)) return "";
-    const auto rack = std::ranges::find_if(drained, [&](const std::string& place) {
+    const auto is_returned = [&](const std::string& place) {
       return places.contains(place) && records.racks().contains(place);
-    });
-    return rack == drained.end() ? "" : *rack;
+    };
+    if (!homes.contains(move->gang()) || records.ledger.hosts.revision(move->source()) != 0 ||
+        has(drained, move->source()) || std::ranges::none_of(drained, is_returned))
+      return "";
+    return drained.size() == 1 ? drained[0] : move->source();
   };
   const auto left_home = [&](const proto::MoveRecord* move) { return !home_of(move).empty(); };
   Routes routes;

@@ -69,7 +69,7 @@ TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostReturnToItsRack) {
   });
 }
 
-TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostWaitForTheLastOfSeveralDrainedRacks) {
+TEST_F(CoordinatorTest, AReturnNamesTheGuestOfAForgottenHostOfOneOfSeveralRacks) {
   test([&]() -> Task<> {
     co_await racks_->add_guests("r2", 1, kGuest);
     co_await coordinator().catch_up();
@@ -80,11 +80,14 @@ TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostWaitForTheLastOfSeveralDrainedR
     api::ForgetHost forget;
     forget.set_host("r2-h03");
     co_await cluster_api().forget_host(forget, "ada");
-    for (const auto& [rack, guests] : {std::pair("r1", 12), std::pair("r2", 3)}) {
+    for (const auto& [rack, guests] : {std::pair("r1", 12), std::pair("r2", 2)}) {
       api::DrainRequest back;
       back.add_return_to(rack);
-      co_await finish(co_await start(back));
+      const api::Drain done = co_await finish(co_await start(back));
       EXPECT_EQ(guests_in(rack), guests);
+      EXPECT_EQ(done.result(), proto::DrainRecord::INCOMPLETE);
+      EXPECT_THAT(done.refusals(), testing::ElementsAre(testing::ResultOf(
+                                       [](auto& each) { return each.guest(); }, "r2-h03-g01")));
     }
   });
 }

@@ -504,8 +504,9 @@ def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
                 peer.call("Done")
     # It may have said that it runs guests of its own, which rightly keeps its rack from being safe.
     ledger, itself = Peer(lab, thief, "control-1"), {"name": thief, "rack": rack}
-    revision = ledger.call("RegisterHost", "Registration", host=itself)[0].revision
-    ledger.call("RegisterHost", host=itself, revision=revision)
+    known = ledger.call("RegisterHost", "Registration", host=itself)[0]
+    itself["machine"] = known.host.machine  # another one would not get the name of such a host
+    ledger.call("RegisterHost", host=itself, revision=known.revision)
     lab.gangway("drains", "set-cap", "80Mbps")
     watch = start(lab, "drains", "watch", "--json", stdout=subprocess.PIPE)
     drain = json.loads(watch.communicate(timeout=600)[0])

@@ -251,6 +251,13 @@ TEST_F(ServiceTest, AnotherMachineDoesNotGetTheNameOfAHostWhoseDomainsAreAtRest)
     EXPECT_FALSE(co_await register_as("twin", 2));
     EXPECT_TRUE(co_await register_as("rebooted", 1));
     co_await cluster_.put("/gangway/rosters/destination", "");  // it has been drained
+    proto::MoveRecord arrival;
+    arrival.set_gang(open(1).open().gang());
+    arrival.mutable_domain()->set_keeper("destination");
+    co_await cluster_.put(ledger().moves.key(move_name(1)), arrival.SerializeAsString());
+    EXPECT_FALSE(co_await register_as("twin", 2));
+    arrival.set_gang("a drain that has gone");
+    co_await cluster_.put(ledger().moves.key(move_name(1)), arrival.SerializeAsString());
     EXPECT_TRUE(co_await register_as("reinstalled", 2));
   });
 }

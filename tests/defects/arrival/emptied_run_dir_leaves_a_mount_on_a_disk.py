@@ -9,5 +9,4 @@ import small
 from killed_daemon_leaves_a_mount_on_a_disk import case, fleet_of
 from test_held_copies import empty_run_dir
 
-small.Fleet = fleet_of
-small.run(functools.partial(case, while_down=empty_run_dir))
+small.run(functools.partial(case, while_down=empty_run_dir), make_fleet=fleet_of)

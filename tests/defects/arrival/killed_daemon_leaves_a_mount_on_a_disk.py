@@ -44,5 +44,4 @@ def fleet_of(lab, hosts):
 
 
 if __name__ == "__main__":
-    small.Fleet = fleet_of
-    small.run(case)
+    small.run(case, make_fleet=fleet_of)

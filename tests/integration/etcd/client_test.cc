@@ -77,13 +77,12 @@ TEST(Etcd, AnEmptyTransactionGoesThroughTheLogButMakesNoRevision) {
       const Json status = co_await cluster.etcd().call("/v3/maintenance/status", "{}");
       co_return LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")};
     };
-    // The supervisor's own transactions go through the log too, every 2 s.
-    for (bool was_still = false; !was_still;) {
-      const LogEnd told = co_await ask_etcd();
-      const LogEnd read = read_log_end(data);
-      was_still = co_await ask_etcd() == told;
-      EXPECT_TRUE(!was_still || read == told);
-    }
+    // The supervisor's own transactions go through the log too, every 2 s, and etcd may tell of
+    // one before it has written it.
+    bool agree = false;
+    for (const Time deadline = now() + 60s; !agree && now() < deadline;)
+      agree = co_await ask_etcd() == read_log_end(data);
+    EXPECT_TRUE(agree);
   });
 }
 

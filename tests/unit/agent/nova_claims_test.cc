@@ -65,6 +65,15 @@ TEST_F(NovaClaimsTest, IsBoundToOneMigrationAndOneDestination) {
   EXPECT_EQ(take()->destination_xml, "<there/>");
 }
 
+TEST_F(NovaClaimsTest, ServesOnlyOneMove) {
+  prepare();
+  auto use = take();
+  EXPECT_THROW(take(), Error);
+  use.reset();
+  result_of(claims_->note_outcome(kUuid, false));
+  EXPECT_THROW(take(), Error);
+}
+
 TEST_F(NovaClaimsTest, IsNotOpenedWhileItsInstanceHasAnOrder) {
   result_of(claims_->set_busy({kUuid}));
   EXPECT_EQ(tell(Change::OPEN), NovaClaim::OPEN);  // a repeat

@@ -1,6 +1,6 @@
 # The order of CI's stages
 
-CI should take under 18 minutes on 32 cores, and should never fail by chance. About 900 of its tests each start a lab.
+CI should never fail by chance, and may take longer for that. About 900 of its tests each start a lab.
 
 ## Now: all stages at once, and cores of its own for each test
 
@@ -16,7 +16,9 @@ It then sees the same machine on 2 cores as on 32, and `taskset` repeats its con
 | the emulated KVM host, and the independent checker | 4 |
 | a large lab | 6 |
 | each of the two runs of ctest | 8, for all of its tests |
-| clang-tidy | none: it runs at the lowest priority, on whatever a lab leaves idle |
+| clang-tidy | all, before any test begins |
+
+Each stage, and each worker of pytest, has a session of its own, since Linux shares the cores out by sessions. A review measured 2 to 3% of a contended core for a process in a shared session, and 33% in its own.
 
 libvirt gives each QEMU the affinity of the whole machine, so `taskset` did not confine a lab. The lab now puts libvirtd in a cpuset.
 

@@ -58,7 +58,11 @@ TEST_F(RollTest, EndsAndLogsEachStepOnceIfTheStoreGetsWritesTwice) {
   test([&]() -> Task<> {
     const TwinWrites twins;
     co_await start_client(all_);
-    co_await advance_to_the_end();
+    // The command, too, asks again if a slow store has left the coordinator's cache behind.
+    while (const auto error = co_await try_await(advance_to_the_end())) {
+      if (!std::string_view(error->what()).starts_with("this control host has the ledger only"))
+        throw Error(*error);
+    }
     EXPECT_EQ(roll_.state(), Roll::DONE);
     EXPECT_EQ(commands_, all_);
     co_await cordon("r1-h01");

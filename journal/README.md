@@ -61,6 +61,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [admission](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks | replaced |
 | [orders](orders.md) | How many orders a rack is given, and how a coordinator takes office | partly overturned |
 | [late-pauses](late-pauses.md) | What a move does differently after a late pause, and who remembers it | stands |
+| [who-resumes](who-resumes.md) | Whose pause it is, and who ends it | stands |
 | [heavy-writers](heavy-writers.md) | Heavy writers on unequal machines: side by side, a short throttle, better plans; two rules of admission removed; what still misses | stands |
 | [slow-hosts](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others | stands |
 | [redirects](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs | partly overturned |
@@ -88,6 +89,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [strict-tables](strict-tables.md) | Why a table throws at an unreadable record, and what that holds up | partly overturned |
 | [rack-identity](rack-identity.md) | One rack under several spellings | stands |
 | [start-ban](start-ban.md) | Why no domain starts under a roll's command | stands |
+| [autostart-check](autostart-check.md) | A boot's autostarts wait for the coordinator, but not for long | stands |
 | [evidence-that-maintenance-is-over](evidence-that-maintenance-is-over.md) | What ends the hold of a rack, and lets a host be forgotten | stands |
 | [staging-control](staging-control.md) | A staging's record, its adoption by a drain, and rolls | stands |
 
@@ -106,6 +108,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [upgrade](upgrade.md) | The upgrade from protocols 5 and 6 | stands |
 | [store-removal](store-removal.md) | Removing a control host | stands |
 | [store-revocation](store-revocation.md) | Cutting a revoked member off | stands |
+| [store-trust](store-trust.md) | Making etcd follow the TLS files | stands |
 
 ### Security
 
@@ -152,6 +155,9 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [nova-scheduler](nova-scheduler.md) | A dry run asks Nova's scheduler, and plans follow soft groups | stands |
 | [nova-gate](nova-gate.md) | One gate for Nova's orders, and a repair that cannot act late | stands |
 | [nova-disks](nova-disks.md) | Nova's instances with local disks | stands |
+| [nova-late-steps](nova-late-steps.md) | How a message is tied to its migration, and who may delete a folder | stands |
+| [owners-text](owners-text.md) | No query sees a domain's metadata | stands |
+| [failed-syncs](failed-syncs.md) | What to do after a failed sync | stands |
 | [recovery-without-guesses](recovery-without-guesses.md) | Recovery without guesses | stands |
 | [restored-store](restored-store.md) | A store that may lack decisions makes none | stands |
 
@@ -283,6 +289,8 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [check-of-silence-and-the-data-path](check-of-silence-and-the-data-path.md) | An independent check of the workers, the trailing sweeps and the wait for silence |
 | [check-of-running-disks](check-of-running-disks.md) | An independent check of running guests' disks, their hints and shared chunks |
 | [check-of-0.3.0](check-of-0.3.0.md) | The last records of release 0.3.0, with local disks, and the campaigns that ran |
+| [check-of-disks-path-and-record](check-of-disks-path-and-record.md) | Three independent checks before the release, and the leads that are left |
+| [runs-of-ci](runs-of-ci.md) | Each full run of CI, with the causes of its failures |
 | [check-of-novas-disks](check-of-novas-disks.md) | An independent check of how Nova treats the local disks that Gangway moves |
 | [check-of-staging](check-of-staging.md) | An independent check of the promises, with staging |
 | [check-of-the-controls-and-the-pause](check-of-the-controls-and-the-pause.md) | An independent check of the controls, the shorter pause and the room for stuck calls |

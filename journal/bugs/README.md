@@ -70,6 +70,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
+- **Open:** [A running guest resumes on a copy that another program has changed](copy-that-is-changed-at-its-destination.md)
+- **Open:** [A source whose daemon restarts after the handover never reads its disks again](restarted-source-never-checks-its-disks.md)
+- [A backing chain ends too early, or goes on below a raw file](backing-chain-is-misread.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -97,6 +100,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rightly named disk keeps its old backing chain](named-disk-keeps-its-old-backing-chain.md)
 - [A settled domain reads another base image](settled-domain-reads-another-base-image.md)
 - [A settled domain reads another block device as its base image](settled-domain-reads-another-block-device.md)
+- [A shut-off domain arrives on a base image that has changed since it was compared](base-changes-at-the-destination.md)
+- [After a failed sync, a second one passes for proof of the data](second-sync-passes-for-the-first.md)
 - [After a move, block copies, Nova's snapshots and reverts fail](moved-domain-keeps-a-label.md)
 - [An arrival takes a file of another arrival, or of a neighbour's next boot](two-arrivals-claim-one-file.md)
 - [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
@@ -116,6 +121,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
+- **Open:** [A dead host that returns autostarts the domains that were started elsewhere](returning-host-autostarts-a-second-copy.md)
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
 - Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
 - Gone with its feature: [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
@@ -132,6 +138,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that is migrated on just after it has arrived runs twice](arrived-domain-that-is-migrated-on-runs-twice.md)
 - [A domain that leaves after its daemon has died in a hold is started again](stop-after-a-hold-is-not-noted.md)
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
+- [A guest runs without its lease after a cancelled pause](late-pause-drops-the-lease.md)
 - [A guest that is stopped in a backup is started beside its copy on a host that the backup lacks](stopped-guest-of-a-backup-is-started-twice.md)
 - [A hook that libvirtd has never loaded lets a moved domain start twice](unloaded-hook-lets-a-domain-start-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
@@ -156,6 +163,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Domains that were started by hand after a reboot are started again elsewhere](hand-started-domain-is-started-twice.md)
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
 - [Running control daemons hide a restored store's age](control-daemons-hide-a-restored-stores-age.md)
+- [The doctor says "Ready", and a roll then starts a second copy](doctor-and-roll-miss-a-domain-on-two-hosts.md)
 - [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
 - [Two `vm settle` at once make a domain startable on two hosts](two-settles-make-a-domain-startable-twice.md)
 - [Two hosts that were lost in two moves of one domain both start it](two-returning-hosts-both-start-a-domain.md)
@@ -169,6 +177,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A domain is booted from the wrong state (`boot`)
 
 - **Open:** [A returned domain lacks what was changed on its lost destination](returned-domain-has-the-tpm-of-its-handover.md)
+- **Partly fixed:** [A next boot gets another kernel, or a secret with another value](next-boot-gets-another-kernel-or-secret.md)
 - Gone with its feature: [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
 - Gone with its feature: [A host that has been set up anew boots an old definition](reinstalled-host-boots-an-old-definition.md)
 - Gone with its feature: [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
@@ -177,6 +186,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - Gone with its feature: [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
 - Gone with its feature: [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
 - Gone with its feature: [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
+- [A commit brings back a disk that its owner has replaced](commit-brings-back-a-replaced-disk.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that is restarted while its host is cut off marks the wrong disks](restarted-daemon-marks-the-new-disks.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
@@ -211,18 +221,21 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A snapshot that takes a scratch file's name and inode is passed over](snapshot-in-a-scratch-files-place-is-passed-over.md)
 - [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
 - [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
+- [A transient domain gets its old disks back unasked](transient-domain-gets-its-old-disks-back.md)
 - [A transient domain is restarted from a host's old definition](transient-domain-boots-an-old-definition.md)
 - [A transient domain that is made anew on a cut-off host is booted elsewhere on its old disk](transient-domain-made-anew-gets-no-mark.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
 - [After a commit into a pool's block volume, the stale overlay is booted](stale-overlay-on-a-block-volume-is-booted.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
+- [After a restore, `vm settle --all` gives a domain its stale disks](settle-all-gives-a-domain-its-stale-disks.md)
 - [After a restore, `vm settle` gives a guest a blank TPM](settle-after-a-restore-gives-a-blank-tpm.md)
 - [After a restore, `vm settle` gives a transient domain the definition of an earlier move](settle-after-a-restore-gives-an-earlier-moves-definition.md)
 - [After a restore, `vm settle` takes the source's old TPM](restored-source-is-settled-with-an-old-tpm.md)
 - [After a restore, a settled domain gets an old TPM](settle-after-a-restore-gives-an-old-tpm.md)
 - [After a restore, a third host gets the autostart of an earlier move](third-host-gets-an-earlier-moves-autostart.md)
 - [After a restore, a third host gets the definition of an earlier move](third-host-gets-an-earlier-moves-definition.md)
+- [After a restore, the advised `vm settle` boots a guest without its data](advised-settle-names-an-earlier-moves-disk.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
 - [An older definition gives a settled domain a blank TPM](older-definition-gives-a-blank-tpm.md)
@@ -243,9 +256,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that returns deletes the firmware variables of a domain that `virsh migrate` has brought](returning-daemon-deletes-a-migrated-domains-variables.md)
 - [A daemon that returns destroys a domain that was restored paused](restored-domain-is-taken-for-an-unfinished-copy.md)
 - [A definition's move commits after somebody has undefined the new copy](definition-is-committed-to-no-host.md)
+- [A destination deletes the only copy when the source comes back without its disks](whole-copy-goes-when-its-source-returns-empty.md)
 - [A disk leaves a domain that needs it](disk-leaves-a-domain-that-needs-it.md)
 - [A domain is shut off if its destination's daemon and QEMU die in Finish](domain-that-never-ran-at-its-destination-is-shut-off.md)
 - [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
+- [A file system that Gangway does not know counts as a host's own disk](unknown-file-system-counts-as-local.md)
+- [A look at a file that fails counts as "there is none"](failed-look-counts-as-no-file.md)
 - [A lost source's accepted migration later unplugs the evacuated guest](nova-lost-source-leaves-an-accepted-migration.md)
 - [A move fills unplugged shared memory, and the kernel kills the guest](move-fills-unplugged-memory.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
@@ -261,6 +277,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A source that returns detaches a volume that its old guest is using](nova-returned-source-detaches-a-volume-in-use.md)
 - [A source that returns with an empty disk takes a domain's last definition](source-with-an-empty-disk-takes-the-last-definition.md)
 - [A source undefines a domain because a third host lists it](sighting-takes-a-domain-from-its-source.md)
+- [A template's disk leaves while a move hides its clone](template-leaves-while-its-clone-is-hidden.md)
 - [A transient domain's TPM is deleted with its source's copy](transient-tpm-is-deleted.md)
 - [Accepting a backup from the middle of a move ends the running guest](backup-from-a-drain-ends-a-running-guest.md)
 - [After a backup is accepted, the documented steps undefine a domain's only definition](backup-undefines-the-only-definition.md)
@@ -277,8 +294,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The driver's late repair detaches a volume that is in use](nova-late-repair-detaches-a-volume-in-use.md)
 - [The driver's repair takes an unshelved instance away from its host](nova-repair-takes-an-unshelved-instance-away.md)
+- [The last copies of a domain's disks expire when its dead host comes back empty](old-copy-goes-when-its-dead-host-returns-empty.md)
 - [The last copy of a disk expires while its new host is lost](old-copy-expires-while-its-host-is-lost.md)
 - [The old copy of a disk never expires without extended attributes](old-copy-never-expires-without-attributes.md)
+- [The rollback of an earlier migration acts on a later one, and on its disks](nova-late-rollback-reaches-a-later-move.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [Undefining a returned domain's old copy removes its latest one too](undefining-the-old-copy-removes-the-latest.md)
 - [`certs init` replaces an authority whose key is kept elsewhere](certs-init-replaces-an-authority.md)
@@ -330,10 +349,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [An abort lets a suspended guest run for a moment](abort-lets-a-suspended-guest-run.md)
 - [An abort or a late pause undoes a suspend, as does an old machine's move](abort-undoes-a-suspend.md)
+- [An aborted move resumes a domain that was suspended after its pause](abort-resumes-a-domain-suspended-after-its-pause.md)
 - [An edit at a destination that is then lost goes without a word](edit-before-the-commit-is-lost-unsaid.md)
 - [An instance runs on after a deferred deletion](nova-deleted-instance-runs-on.md)
 - [Gangway changes a domain's metadata](metadata-is-changed.md)
 - [Nova's rollback leaves a failed move's destination fenced](nova-rollback-leaves-its-destination-fenced.md)
+- [Pausing a drain resumes a domain that was suspended in its last rounds](paused-drain-resumes-a-suspended-domain.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
 - [`virsh reboot` during a drain leaves the guest off](reboot-in-a-drain-leaves-the-guest-off.md)
 - [`virsh suspend` is undone as a move begins](suspend-as-a-move-begins-is-undone.md)
@@ -387,8 +408,17 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member that was paused while it rejoined votes, and its log is left out after a blackout](late-rejoiner-votes-and-its-log-is-left-out.md)
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
+- [A name that does not resolve stops every command, and keeps a daemon dead](failed-lookup-counts-as-bad-input.md)
+- [A read-only disk keeps other members from rejoining](read-only-disk-keeps-other-members-out.md)
+- [A reboot during a removal blocks that removal](reboot-in-a-removal-blocks-it.md)
+- [A recovery begins with a member that has just been revoked, and never ends](recovery-begins-with-a-revoked-member.md)
+- [A recovery halts members that were about to elect a leader](recovery-halts-members-that-could-elect.md)
+- [A renewed intermediate stops the store at its old date](renewed-intermediate-stops-the-store.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [A replacement at a new address never joins, and nothing says why](member-with-another-addresses-certificate-never-joins.md)
 - [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
+- [A slip in a restore makes three stores, which are called healthy](separate-stores-are-called-healthy.md)
+- [A supervisor that is killed as its member catches up loses its vote](supervisor-killed-as-its-member-catches-up-loses-its-vote.md)
 - [After `--abandon` has been run by hand, the service's next start stops the store](service-takes-a-run-by-hand-for-a-rollback.md)
 - [After a revocation, the loss of one more control host stops the store for good](revocation-and-a-loss-stop-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
@@ -397,9 +427,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
 - [Of five members, one that died while it was rejoining blocks the others](dead-rejoiner-blocks-the-others.md)
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
+- [One flipped bit in the note of the voters keeps the store down after a blackout](flipped-bit-in-the-voters-keeps-the-store-down.md)
 - [The documents omit that an upgrade needs all control hosts, and two other conditions](upgrade-with-a-member-down-stops-the-store.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
 - [The upgrade from protocol 6 fences every domain](upgrade-fences-every-domain.md)
+- [To renew Gangway's intermediate with openssl makes all that it has signed invalid](renewed-intermediate-invalidates-its-certificates.md)
 - [Two control hosts that are replaced at other addresses never join the store](two-members-with-new-addresses-never-join.md)
 - [Two control hosts that were replaced start a second store](replaced-machines-start-a-second-store.md)
 - [Two members of the store with the same damage are believed](same-damage-on-two-members-is-believed.md)
@@ -409,10 +441,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [With your own etcd, a retired control host counts for ever](control-host-cannot-be-removed-from-your-own-etcd.md)
 - [With your own etcd, a revoked control host keeps its access, unreported](revoked-control-host-keeps-your-own-etcd.md)
 - [With your own etcd, the upgrade from protocol 6 never ends](upgrade-with-your-own-etcd-never-ends.md)
+- [`store remove` says "Removed", and leaves the seat](removal-leaves-a-seat-without-a-name.md)
 
 ## A host that has been taken over harms others (`hostile`)
 
 - **Open:** [A host that no coordinator reaches keeps an isolated guest's staged pages](unreached-host-keeps-an-isolated-guests-staged-pages.md)
+- **Open:** [An expired certificate that no member has used keeps its connection to etcd for up to an hour](unknown-expired-certificate-keeps-its-connection-to-etcd.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - **Partly fixed:** [A hostile leader keeps a drain open with false progress](leader-reports-false-progress.md)
@@ -420,12 +454,15 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [64 silent connections end an administrator's handshake](silent-connections-shut-the-api-off.md)
 - [A `revoked.pem` that is cut off in its second list readmits that list's names](cut-off-list-readmits-revoked-names.md)
 - [A backing file's name goes on after a NUL](backing-name-goes-on-after-a-nul.md)
+- [A core that is piped to a program has guests' memory and the vault's keys](piped-core-has-guests-memory.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
 - [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
 - [A domain is not restarted once the host that it has left is retired](restart-needs-the-mark-of-a-retired-host.md)
 - [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
 - [A domain that is called `..` deletes its new neighbours' files](domain-named-with-dots-deletes-files.md)
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
+- [A domain's metadata keeps another domain off its host, or keeps its disks from moving](metadata-bars-a-host-to-a-neighbour.md)
+- [A domain's metadata makes the daemon copy a file of its choice](metadata-makes-root-copy-any-file.md)
 - [A domain's metadata prints a line "Safe to switch off"](metadata-forges-a-safe-line.md)
 - [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
 - [A frame that cannot be read for a moment is overwritten by one that overlaps it](unreadable-frame-is-overwritten.md)
@@ -457,6 +494,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
 - [A revocation during a change of authority readmits those revoked before](change-of-authority-readmits-revoked-names.md)
 - [A revoked administrator's export goes on](revoked-administrator-goes-on-exporting.md)
+- [A revoked certificate that no member has used keeps its connection to etcd](revoked-certificate-keeps-its-connection-to-etcd.md)
 - [A revoked intermediate is still trusted](revoked-intermediate-is-still-trusted.md)
 - [A second list of revocations in DER is skipped in silence](appended-list-in-der-is-skipped.md)
 - [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
@@ -468,6 +506,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An administrator whose certificate has expired goes on giving orders](expired-administrator-goes-on.md)
 - [An arriving domain takes a renamed neighbour's firmware variables](domain-takes-a-renamed-neighbours-variables.md)
 - [An arriving domain takes a stopped neighbour's tap](arrival-takes-a-stopped-neighbours-tap.md)
+- [An expired certificate keeps its open connections](expired-certificate-keeps-its-connections.md)
 - [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
 - [Any host holds up the restart of a lost domain, claims its record, or hides a copy of it](any-host-holds-up-or-claims-a-lost-domain.md)
 - [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
@@ -475,6 +514,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Any tenant can stop every drain with one server group](nova-one-server-group-blocks-all-drains.md)
 - [Dead domains' needs stop every drain of domains](dead-domains-needs-stop-all-drains.md)
 - [Half a line in `issued.txt` hides all later certificates](half-a-line-hides-certificates.md)
+- [If a root signs the control hosts, every certificate opens etcd](root-that-signs-control-hosts-opens-the-store.md)
+- [One TLS key carries a whole disk](one-tls-key-carries-a-whole-disk.md)
 - [One address freezes every control host](one-address-freezes-the-control-hosts.md)
 - [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
 - [One host fills the store](one-host-fills-the-store.md)
@@ -510,6 +551,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host for guests in `r1` is not in `r01`, and nothing warns of it](host-in-a-misspelt-rack-is-overlooked.md)
 - [A host is called safe while a later drain is to move its definitions](host-is-safe-while-its-definitions-are-to-move.md)
 - [A host is called safe while it runs a QEMU that no list has](qemu-outside-libvirts-list-is-called-safe.md)
+- [A host is called safe while its cell is down and a resize is not confirmed](nova-cell-outage-is-called-safe.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
 - [A host that has been forgotten is called safe](forgotten-host-is-called-safe.md)
 - [A host that has rebooted, and falls silent in a check, holds no rack](rebooted-host-that-falls-silent-in-a-check-holds-no-rack.md)
@@ -553,6 +595,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
 - [A safe rack gets guests if all its hosts are respelt](safe-rack-that-is-respelt-in-full-gets-guests.md)
 - [A second loss of the store ends the wait for the hosts of the first](second-loss-ends-the-wait-of-the-first.md)
+- [A second machine takes the name of a host that runs domains](second-machine-takes-a-hosts-name.md)
 - [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
 - [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
 - [An acceptance that was interrupted goes by an older mark when it is repeated](interrupted-acceptance-takes-an-older-mark.md)
@@ -591,6 +634,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A domain that stops at its destination cannot start until its source has read its old disks](arrived-domain-waits-for-its-sources-check.md)
 - Gone with its feature: [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - Gone with its feature: [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
 - Gone with its feature: [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
@@ -608,6 +652,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A cold migration stops the repair of a cancelled move, and the guest stays down](nova-cold-migration-stops-the-repair.md)
 - [A dead `gangwayd` keeps Nova from starting or migrating an instance](nova-dead-gangwayd-blocks-nova.md)
 - [A destination that reboots in a move does not heed `autostart --once`](destinations-reboot-ignores-autostart-once.md)
+- [A destination that returns spoils a volume's mapping, and a reboot leaves the guest down](nova-late-preparation-spoils-a-mapping.md)
+- [A destination that returns takes the port of an instance that has been evacuated](nova-late-completion-takes-a-port.md)
+- [A disk that is removed in a move keeps its domain from starting for good](removed-disk-fences-its-domain.md)
 - [A disk that only the definition has keeps a domain down](disk-of-the-next-boot-keeps-a-domain-down.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
@@ -624,6 +671,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A drain exits with 0 although a domain that it has moved went down](drain-misses-a-loss-at-its-destination.md)
 - [A drain says nothing of a moved domain whose destination has fallen silent](drain-omits-a-domain-on-a-silent-destination.md)
+- [A full disk leaves an empty hook, and no domain starts on that host](full-disk-leaves-a-hook-that-stops-every-start.md)
 - [A guest is shut down after its drain was cancelled](guest-is-shut-down-after-a-cancel.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
@@ -683,6 +731,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A guest stays paused if its image is replaced on storage without hard links](image-without-hard-links-is-replaced-in-a-pause.md)
 - **Open:** [Storage that stalls as a guest is stopped freezes it](storage-stalls-as-the-guest-stops.md)
+- [A cancelled pause leaves a running guest suspended](cancelled-pause-leaves-a-guest-suspended.md)
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
@@ -691,8 +740,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
 - [A guest that wakes as its last job begins is left paused](guest-that-wakes-in-a-move-is-left-paused.md)
 - [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
+- [A guest whose file of UEFI variables was deleted is stopped 48 times](deleted-variables-stop-a-guest-again-and-again.md)
 - [A guest's huge pages stay split after one refusal of the kernel](huge-pages-stay-split-after-one-refusal.md)
 - [A move stops a guest whose storage has stalled](stalled-storage-freezes-a-moving-guest.md)
+- [A neighbour's aborts let a domain be stopped again and again](neighbours-aborts-let-a-domain-be-stopped-without-end.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
 - [A pause begins on storage that reads but cannot flush](pause-begins-on-storage-that-cannot-flush.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
@@ -722,6 +773,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon whose host gets its address late stays dead](daemon-stays-dead-after-a-late-address.md)
 - [A deleted optional volume keeps a domain in place](deleted-optional-volume-keeps-a-domain-in-place.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
+- [A domain never moves if a DIMM is as large as its boot memory](dimm-of-the-same-size-never-moves.md)
 - [A domain whose QEMU has a heap of over 512 MiB never moves](large-heap-never-moves.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
@@ -733,6 +785,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain stalls where Nova accepts few hosts](nova-refusals-stall-a-drain.md)
 - [A drain whose handovers are all undone gives up late](undone-handovers-keep-a-drain-running.md)
 - [A former source's lock keeps a guest from moving on](former-sources-lock-stops-the-next-move.md)
+- [A guest with a priority, whose attempts fail, keeps all others from moving](failing-guest-of-high-priority-starves-its-drain.md)
 - [A host joins the leader again that it has just deposed](host-rejoins-the-leader-that-it-has-deposed.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A host that has lost its `libvirt_uri` is never safe](host-without-libvirt-uri-signs-no-answer.md)
@@ -745,11 +798,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [A moving guest eats its host's memory](moving-guest-eats-its-hosts-memory.md)
 - [A neighbour that leaves keeps a domain with local disks on its host](leaving-neighbour-keeps-a-domain-with-local-disks.md)
+- [A passing cause uses up a domain's three stops](passing-cause-uses-up-a-domains-stops.md)
 - [A port's attachment times out behind a preparation that its destination has lost](nova-lost-preparation-holds-orders-up.md)
 - [A rack stops once 257 drains are open](rack-stops-with-too-many-open-drains.md)
 - [A rebuild and a move wait for each other](nova-rebuild-in-a-move-hangs-for-ever.md)
 - [A restart in a failed preparation's rollback leaves a binding and an attachment](nova-restart-in-a-rollback-leaves-the-records.md)
 - [A restart of Neutron leaves an instance in MIGRATING](nova-neutron-restart-leaves-instance-migrating.md)
+- [A restart of Placement leaves an instance MIGRATING for good](nova-placement-restart-drops-an-order.md)
 - [A roll cannot go on once a rack is forgotten](roll-stops-at-a-forgotten-rack.md)
 - [A roll's polls lock a distant client out](rolls-polls-lock-a-distant-client-out.md)
 - [A silence aborts a move that is starting, or a small guest's pause](silence-aborts-a-start-or-a-pause.md)
@@ -763,11 +818,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A supervisor that is killed as it starts etcd loses its vote](supervisor-killed-at-etcds-start-loses-its-vote.md)
 - [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
+- [After a drain, an instance with a missing volume cannot be deleted](nova-missing-volume-blocks-every-order.md)
+- [After a restore, a deleted domain keeps its former host unsafe for good](deleted-domain-keeps-its-source-unsafe.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An optional volume of a stopped pool keeps a domain in place](stopped-pool-keeps-a-domain-in-place.md)
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [Another drain's work keeps a stalled drain open](another-drains-work-keeps-a-stalled-drain-open.md)
+- [Any tenant can keep a host from being safe with one port](nova-strangers-port-stops-the-repair.md)
 - [Each cancelled pause leaves a descriptor in QEMU](cancelled-save-leaves-a-descriptor-in-qemu.md)
 - [Idle connections to a host that has lost power are kept](idle-connections-outlast-their-host.md)
 - [Nested lists in a request crash the coordinator](nested-lists-crash-the-coordinator.md)
@@ -780,6 +838,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Repeats of a staging grow a daemon without bound](repeated-staging-outgrows-daemon-memory.md)
 - [The check of the hook kills a libvirtd that is starting](check-of-the-hook-kills-a-starting-libvirtd.md)
 - [Watching commands lock their administrator out](watchers-lock-their-administrator-out.md)
+- [With virtlockd, no running domain with a local disk moves](lock-manager-keeps-local-disks-in-place.md)
 - [`vm label` takes a second for each domain](label-takes-a-second-for-each-domain.md)
 - [libvirt's dead entry of an arrival blocks a host for good](dead-entry-blocks-a-host.md)
 
@@ -787,10 +846,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
 - **Open:** [A large domain in huge pages is refused at the default limit](large-domain-in-huge-pages-is-refused.md)
+- **Open:** [An aborted move leaves a backing file in the way of its own domain](aborted-move-leaves-a-backing-file-in-the-way.md)
 - **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
-- **Partly fixed:** [A finished drain is not safe for a moment, as another one opens](finished-drain-is-not-safe-as-another-opens.md)
 - **Partly fixed:** [A group's rule misses a member that starts just before the handover](groups-rule-misses-the-last-second.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
@@ -815,6 +874,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A domain whose UEFI variables are behind another user's link passes the dry run, and never moves](dry-run-misses-variables-behind-a-link.md)
+- [A domain with libvirt's default SCSI controller is refused](device-with-an-alias-is-refused.md)
+- [A domain with much metadata is not listed, and its host is called silent](large-metadata-silences-its-host.md)
+- [A domain's name takes a neighbour's label, and hides its state](name-takes-a-neighbours-label-and-state.md)
 - [A drain does not name a domain that went down with its source in a move](domain-that-rebooted-in-its-move-is-not-named.md)
 - [A drain finishes while one of its moves is open](drain-finishes-with-an-open-move.md)
 - [A drain gives up after over 3 minutes, and not 2](hung-attempts-are-free.md)
@@ -833,15 +895,18 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
 - [A file's name in Latin-1 silences its host](file-name-in-latin1-silences-its-host.md)
 - [A finished drain forgets which domains it left behind](finished-drain-forgets-its-inactive-domains.md)
+- [A finished drain is not safe for a moment, as another one opens](finished-drain-is-not-safe-as-another-opens.md)
 - [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
+- [A guest moves after its drain was paused](guest-moves-after-its-drain-was-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
 - [A hook is told `stopped` of a domain that runs on a third host](hook-is-told-that-a-settled-domain-stopped.md)
 - [A hook is told that a settled guest has stopped](hook-is-told-that-a-settled-guest-has-stopped.md)
 - [A host that a new coordinator has never heard counts as empty](unlisted-host-counts-as-empty.md)
 - [A host that was confirmed off boots unheard, and its rack is called safe](host-boots-unheard.md)
 - [A host that was cordoned after the drain of its rack gets no guest back](return-to-a-repaired-host-is-refused.md)
+- [A host's certificate without a rack registers in a rack with no name](host-without-a-rack-registers.md)
 - [A host's guests cross the core although their own rack has room](host-drain-leaves-its-rack.md)
 - [A label whose name is mistyped is ignored in silence](mistyped-label-is-ignored.md)
 - [A late hook is told that a stopped guest is on its destination](late-hook-is-told-that-a-stopped-guest-runs.md)
@@ -855,12 +920,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A mistyped label gets a domain shut down](mistyped-label-gets-a-domain-shut-down.md)
 - [A mistyped name leaves some domains labelled](mistyped-name-leaves-some-domains-labelled.md)
 - [A moved definition enters the rack of its group's silent member](definition-enters-the-rack-of-a-groups-silent-member.md)
+- [A moved instance keeps its old availability zone](nova-moved-instance-keeps-its-zone.md)
 - [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
 - [A new roll takes an `--until` that has just passed for tomorrow](new-roll-takes-a-passed-time-for-tomorrow.md)
 - [A null in a list makes a request apply to all racks or guests](null-in-a-list-lifts-its-limit.md)
 - [A null in place of a list lifts its limit](null-for-a-list-lifts-its-limit.md)
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
+- [A paused drain makes another refuse guests](paused-drain-keeps-its-room.md)
 - [A pinned guest's memory arrives on the wrong NUMA node](memory-arrives-on-the-wrong-numa-node.md)
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
 - [A plan's time and a drain's progress leave out local files](plan-and-progress-leave-out-local-files.md)
@@ -886,6 +953,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A resent `vm forget` forgets a later domain of the same name](resent-forget-forgets-a-later-domain.md)
 - [A restart of virtnetworkd bars its host](restart-of-virtnetworkd-bars-the-host.md)
 - [A return leaves guests away, or takes them to the wrong rack](return-forgets-where-guests-came-from.md)
+- [A return leaves out the guests of a forgotten host](return-omits-a-forgotten-hosts-guests.md)
 - [A return leaves out the guests of an unreadable drain](return-leaves-out-an-unreadable-drain.md)
 - [A return omits a guest for an old drain's sake](return-omits-a-guest-for-an-old-drains-sake.md)
 - [A return omits a guest whose old home is cordoned again](return-omits-a-guest-whose-old-home-is-cordoned-again.md)
@@ -902,6 +970,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A second `gangway drain` ignores its cap and its limit on pauses](second-drain-ignores-its-options.md)
 - [A shut-off domain with its memory in MB is called no domain](decimal-memory-is-refused.md)
 - [A source logs "moved to" for a move whose outcome is unknown](source-logs-a-move-whose-outcome-is-unknown.md)
+- [A source that has restarted says that it has checked disks that it has not read](restarted-source-claims-to-have-checked-the-disks.md)
 - [A space after a comma hides a name](space-after-a-comma-hides-a-name.md)
 - [A staging of 0.2.0 is called lost after the upgrade](upgraded-staging-is-called-lost.md)
 - [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
@@ -932,7 +1001,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Fractions and capitals in rates are misread](fractions-and-capitals-in-rates-are-misread.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Lists trust an inventory that is old or incomplete](lists-trust-an-incomplete-inventory.md)
+- [Nobody repairs a migration that fails in Nova's conductor](nova-conductors-failure-is-not-repaired.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
+- [One domain with a name in Latin-1 silences its host](domain-name-that-is-not-utf8-silences-its-host.md)
 - [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
 - [Python 3.13 refuses the API's certificate](strict-clients-refuse-the-certificates.md)
 - [Rates and lists are refused as people type them](typed-rates-and-lists-are-refused.md)
@@ -948,6 +1019,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The checker crashes on the record of a drain that was cancelled](checker-crashes-on-a-cancelled-drain.md)
 - [The doctor calls a network ready that drops large packets](doctor-misses-a-wrong-mtu.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
+- [The doctor vouches for a lock that stops nothing](doctor-vouches-for-a-lock-that-stops-nothing.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
@@ -965,8 +1037,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The move of a dead source has statistics of zeros](dead-source-is-given-statistics-of-zeros.md)
 - [The order of NFS mounts keeps domains from moving](order-of-nfs-mounts-keeps-domains-in-place.md)
 - [The plan of a staged drain leaves out the reading of local disks](plan-leaves-out-reading-staged-disks.md)
+- [The port of an instance that is deleted while Nova schedules it keeps a binding](nova-deleted-instances-port-keeps-a-binding.md)
 - [The repeat of a roll's first request runs the whole roll again](repeat-of-a-rolls-first-request-starts-it-again.md)
 - [The repeat of a staged drain that is no longer kept drains its rack again](repeat-of-a-dropped-staged-drain-drains-again.md)
+- [The report counts a slow libvirtd's answer as part of a pause](report-overstates-a-pause.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Three commands' helps list no exit statuses](help-lists-no-exit-statuses.md)
@@ -982,6 +1056,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`--cpu nan` stands for the default limit](cpu-nan-stands-for-the-default.md)
 - [`--move-definitions` ignores groups' rules and free memory](definitions-ignore-groups-and-room.md)
 - [`--report $FILE --dry-run` really drains if FILE is not set](report-swallows-the-dry-run.md)
+- [`--separate-racks` takes two spellings for two racks](separate-racks-misses-a-second-spelling.md)
 - [`--to` a cordoned host says "no permitted rack"](refusal-hides-a-cordoned-destination.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
@@ -1011,6 +1086,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm settle` returns while another host still has the definition](settle-returns-while-the-loser-has-its-definition.md)
 - [`vm settle` takes an unreadable record for a move that the store has forgotten](settle-takes-an-unreadable-record-for-a-forgotten-move.md)
 - [`vm show` loses a guest's moves when another guest moves often](vm-show-loses-older-moves.md)
+- [nova-manage cannot disconnect a volume on its instance's own host](nova-volume-refresh-is-ignored.md)
 
 ## The cap is passed (`cap`)
 
@@ -1083,6 +1159,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A test's supervisor starts before its run directory exists](a-supervisor-starts-before-its-run-directory-exists.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)
 - [The audit finds pages that no mirror has kept](audit-finds-pages-that-no-mirror-kept.md)
+- [The coordinator takes its own write for somebody else's](write-is-beaten-by-its-own-twin.md)
 - [The lab's faults miss nova-compute with libvirt 11.3](nova-faults-miss-under-an-overlay.md)
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)

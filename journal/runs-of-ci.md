@@ -1,0 +1,27 @@
+# Runs of CI
+
+Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run that passes does not clear one that failed, so each failure has its cause here.
+
+| commit | passed | failed | minutes |
+|---|---|---|---|
+| the source of `84bc1e2d` | 3,253 | 1 | 22 |
+| `05f16529` | 3,341 | 4 | 22 |
+
+| test | cause | by chance? | cure |
+|---|---|---|---|
+| `test_a_base_crosses_into_a_rack_once` | It took for granted that two domains go to two hosts | yes | A file in the way leaves each one host |
+| two scripts `…_leaves_a_mount_on_a_disk` | A new default argument in their library hid the fleet that they had put in its place | no | They pass that argument |
+| `test_nonsense_crashes_no_daemon…[r02]` | Its hostile host had claimed domains, and then registered as another machine, which is [now refused](bugs/second-machine-takes-a-hosts-name.md) | perhaps | It registers as the same machine |
+| `test_a_move_is_redirected…` | [Comparing kernels whole](bugs/next-boot-gets-another-kernel-or-secret.md) kept a move from changing its destination | no | Undone for running domains |
+
+## Disturbed runs
+
+The 136 short end-to-end cases that are new in `84bc1e2d` ran once each under `tools/shake`, at strength 1, two at a time on three cores. None failed.
+One run each excludes little. The C++ tests as a whole, and the older labs, have not been shaken on this source.
+
+| test | what the disturbance showed | cure |
+|---|---|---|
+| `test_no_revision_of_an_accepted_store…` | etcd's lead changed during one of the test's own reads | It repeats the read |
+| `RollTest.…IfTheStoreGetsWritesTwice` | In 7 of 106 runs at strength 4, a request found the coordinator's cache 3 s behind. We first took that for a false alarm. With slow syncs, etcd is silent for 1 s under the first moves' doubled writes, which ends the watch, and the next one takes 3.5 s to begin | The test asks again, as the command does. The watch is unchanged |
+
+A review proposed raising a full rack's lowest cap to 8 Mbps, since pages got 48.8% of 7. They can now be granted 52%, and three runs of that test passed after 4 s of its 25. So the cap stays.

@@ -34,6 +34,9 @@ We thought of letting an old rollback clean up if all later migrations went else
 | the rollback of Nova's own migration | the rule above, once more after Neutron has answered. No note, claim or file of Gangway's. `gangwayd`'s word that neither this host nor the ledger has a move |
 | the end of Gangway's move, and the sweep | `gangwayd`'s word that this host has settled. They delete no disk |
 | a source that returns after an evacuation, or Nova's own completion | the same word, if Gangway has a note, a claim or a file there. Disks that a move has brought stay |
+| the sweep after a failed migration of Nova's own | a note that this migration has made the folder, and both words of `gangwayd`. The instance and its domain are elsewhere |
 | the instance's deletion | nothing |
+
+The first fix simply left the folder when it ignored a rollback. A review showed that an evacuation to that host would boot the half-copied disks, and that Gangway could never move the instance there. Hence the note, which also covers a rollback that is never sent.
 
 The first draft asked `gangwayd` in the third row always. Nova's own migrations would then leave their old disks on the source whenever `gangwayd` is down. They could not return there, and an evacuation would take those disks for shared storage. That deletion follows no message, and the guest has just left those disks.

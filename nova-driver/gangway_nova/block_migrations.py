@@ -12,13 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from nova import context as contexts
-from nova import exception, objects
+from nova import exception, objects, utils
 from nova.compute import task_states
 from nova.compute.manager import ComputeManager
 from nova.conf import CONF
 from nova.virt.libvirt.utils import fetch_raw_image, get_instance_path
 
-from . import steps
+from . import history, steps
 from .agent import REQUEST_ID_PREFIX, Agent, AgentError, persist
 from .blanks import merge_blank_bases
 from .departure import Departure, logging_failure
@@ -29,6 +29,7 @@ from .folders import (
     remove_folder,
     rescue_spare_copies,
 )
+from .leftovers import Leftovers
 from .notes import Notes, exists, names_in
 
 _OF_FILES = ("default", "qcow2", "flat", "raw")  # Nova's images_type
@@ -60,6 +61,7 @@ class BlockMigrations:
         self._agent = agent
         self._departures_of = departures_of
         self.folders = FoldersInMoves(manager, agent, Notes(notes / "folders"))
+        self.leftovers = Leftovers(manager, self.folders, Notes(notes / "leftovers"))
 
     def install(self) -> None:
         def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
@@ -136,9 +138,21 @@ class BlockMigrations:
                 migrate_data.is_shared_instance_path = migrate_data.is_shared_block_storage = True
             else:  # Nova leaves this to the destination, which ignores a message that comes late
                 with logging_failure(f"delete the bindings of {instance.uuid} on {dest}"):
-                    network = self._manager.network_api
-                    network.setup_networks_on_host(context, instance, host=dest, teardown=True)
+                    self._delete_bindings(context, instance, dest, migrate_data.migration)
         novas_own(context, instance, dest, migrate_data, *rest, **named)
+
+    def _delete_bindings(
+        self,
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        dest: str,
+        migration: objects.Migration,
+    ) -> None:
+        """A source that wakes up late may find that the instance has been evacuated to `dest`."""
+        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
+        if now and now.host == self._manager.host and not history.later_than(migration):
+            network = self._manager.network_api
+            network.setup_networks_on_host(context, instance, host=dest, teardown=True)
 
     def _delete_files(self, novas_own: Callable[..., bool], instance: objects.Instance) -> bool:
         """A deletion or an evacuation that has waited for a move's outcome may take the disks.
@@ -149,7 +163,7 @@ class BlockMigrations:
         is_deleted = instance.deleted or instance.task_state == task_states.DELETING
         try:
             keeps_disks = not all(each.may_move for each in departures)
-            if not is_deleted and (departures or self.folders.is_involved(instance)):
+            if not is_deleted and (departures or self.folders.is_involved(instance.uuid, folder)):
                 self.folders.require_settled(instance.uuid)
                 keeps_disks |= self.folders.has_received_disks(instance)
             if keeps_disks:
@@ -190,8 +204,9 @@ class BlockMigrations:
     def _why_in_use(self, context: contexts.RequestContext, arguments: dict[str, Any]) -> str:
         instance = arguments["instance"]
         if not _shares_folder(arguments.get("migrate_data")):
-            names = names_in(Path(get_instance_path(instance)))
-            if self.folders.is_involved(instance) or any(n.startswith(OWN_PREFIX) for n in names):
+            folder = Path(get_instance_path(instance))
+            has_spares = any(name.startswith(OWN_PREFIX) for name in names_in(folder))
+            if has_spares or self.folders.is_involved(instance.uuid, folder):
                 return "a move of Gangway's has used its folder"
             try:
                 self.folders.require_settled(instance.uuid)
@@ -199,6 +214,15 @@ class BlockMigrations:
             except FolderInUse as error:
                 return str(error)
         return steps.why_late(self._manager, _ROLLBACK, context, arguments)
+
+    def clear_for_evacuation(self, uuid: str) -> None:
+        """Under Nova's lock of the instance."""
+        try:
+            self.leftovers.remove(uuid, is_needed=True)
+        except (FolderInUse, AgentError) as error:
+            raise exception.ComputeResourcesUnavailable(
+                f"A failed migration has left half-copied disks on this host: {error}"
+            ) from error
 
     @contextlib.contextmanager
     def preparing(
@@ -214,7 +238,10 @@ class BlockMigrations:
             return
         remove = functools.partial(self.folders.remove_if_unused, instance.uuid, migration)
         persist(f"remove an earlier folder of {instance.uuid}", remove, _SETTLING_SECONDS)
+        if instance.uuid in self.leftovers.instances():
+            utils.synchronized(instance.uuid)(self.leftovers.remove)(instance.uuid, is_needed=True)
         if not _is_gangways(context):
+            self.leftovers.add(instance, migration)
             yield
             return
         with self.folders.locked(instance.uuid):

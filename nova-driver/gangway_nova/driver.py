@@ -112,7 +112,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             threads.spawn(self._once_started, self._resume, each, each in noted, init_instance)
         for note, order in orders.items():
             threads.spawn(self._once_started, gate.take_up, note, order)
-        finisher = Finisher(manager, agent, self._block_migrations.folders)
+        finisher = Finisher(manager, agent, self._block_migrations)
         threads.spawn(finisher.poll, self._host.get_hostname(), gate.report_busy)
 
     def _once_started(self, work: Callable[..., None], *arguments: object) -> None:
@@ -374,6 +374,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """An evacuation asks this first, before it takes the instance's ports and volumes."""
         if instance.task_state == task_states.REBUILDING:
             self._admission.refuse_second_copy(instance)
+            self._block_migrations.clear_for_evacuation(instance.uuid)
             # The evacuation then starts it on those disks, as on shared storage.
             if self._block_migrations.folders.disks_of(instance) == "owned":
                 return False

@@ -12,8 +12,8 @@ from nova.conf import CONF
 
 from . import history, scheduler, threads
 from .agent import VERSION, Agent, persist
+from .block_migrations import BlockMigrations
 from .departure import logging_failure
-from .folders import FoldersInMoves
 from .orphans import Orphans
 from .ports import free_ports
 from .records import settle
@@ -34,11 +34,11 @@ def _most_migrations() -> int:
 
 
 class Finisher:
-    def __init__(self, manager: ComputeManager, agent: Agent, folders: FoldersInMoves) -> None:
+    def __init__(self, manager: ComputeManager, agent: Agent, files: BlockMigrations) -> None:
         self._manager = manager
         self._driver = manager.driver
         self._agent = agent
-        self._folders = folders
+        self._folders, self._leftovers = files.folders, files.leftovers
         self._finishing: set[str] = set()
         self._adopted: set[str] = set()  # only saves repeating their repair
 
@@ -58,6 +58,8 @@ class Finisher:
                 self._begin(lambda _: self._adopt_orphans(), "orphans")
             if count % _POLLS_PER_SWEEP == 0 and self._folders.instances():
                 self._begin(lambda _: self._folders.remove_unused(), "folders")
+            if count % _POLLS_PER_SWEEP == 0 and self._leftovers.instances():
+                self._begin(lambda _: self._leftovers.sweep(), "leftovers")
             time.sleep(_POLL_SECONDS)
 
     def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
@@ -121,10 +123,16 @@ class Finisher:
                 )  # only disconnects them
                 self._driver.unplug_vifs(instance, instance.get_network_info())
         status = "completed" if outcome == "moved" else "error"
-        # If Nova's conductor has failed it, the service that was down then may still be.
-        is_scheduled = all(each.dest_compute for each in history.find_migrations(uuid=migration))
-        persist(
-            f"settle the records of {uuid}",
-            lambda: settle(self._manager, uuid, migration, status),
-            0 if is_scheduled else _OUTAGE_SECONDS,
-        )
+        if _is_scheduled(migration):
+            return settle(self._manager, uuid, migration, status)
+
+        def settle_for_the_conductor() -> None:
+            if not _is_scheduled(migration):  # or it was only slow, and the source now has it
+                settle(self._manager, uuid, migration, status)
+
+        # The service whose outage has failed it may still be down.
+        persist(f"settle the records of {uuid}", settle_for_the_conductor, _OUTAGE_SECONDS)
+
+
+def _is_scheduled(migration: str) -> bool:
+    return all(each.dest_compute for each in history.find_migrations(uuid=migration))

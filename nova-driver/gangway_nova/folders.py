@@ -91,12 +91,12 @@ class FoldersInMoves:
     def instances(self) -> list[str]:
         return [json.loads(note)[0] for note in self._notes.all()]
 
-    def is_involved(self, instance: objects.Instance) -> bool:
-        """Whether Gangway has a part in its folder. This needs no running gangwayd."""
-        names = names_in(Path(get_instance_path(instance)))
+    def is_involved(self, uuid: str, folder: Path) -> bool:
+        """Whether Gangway has a part in that instance's folder. This needs no running gangwayd."""
+        names = names_in(folder)
         return (
-            instance.uuid in self.instances()
-            or self._agent.has_claimed(instance.uuid)
+            uuid in self.instances()
+            or self._agent.has_claimed(uuid)
             or any(name.startswith(OWN_PREFIX) and not _is_spare(name) for name in names)
         )
 
@@ -143,13 +143,13 @@ class FoldersInMoves:
         def remove() -> None:
             with self.locked(uuid):
                 for each, migration, folder in map(json.loads, self._notes.all()):
-                    if each == uuid and self._has_ended(uuid, migration, for_migration):
+                    if each == uuid and self.has_ended(uuid, migration, for_migration):
                         self._remove(uuid, Path(folder))
 
         if uuid in self.instances():
             utils.synchronized(uuid)(remove)()
 
-    def _has_ended(self, uuid: str, migration: str, next_one: str) -> bool:
+    def has_ended(self, uuid: str, migration: str, next_one: str) -> bool:
         """Also whatever else involves this host, but for `next_one`."""
         here = self._manager.host
         return not any(

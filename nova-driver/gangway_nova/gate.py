@@ -167,11 +167,16 @@ class Gate:
             )
         return reason
 
+    def _is_nova_manages(self, order: _Order, instance: objects.Instance) -> bool:
+        """That program disconnects the volumes of a stopped instance, outside any migration."""
+        if order.name != "remove_volume_connection" or steps.stamped_migration(order.context):
+            return False
+        both = instance, _find(order.context, instance.uuid)
+        stopped_here = self.manager.host, vm_states.STOPPED
+        return all(each and (each.host, each.vm_state) == stopped_here for each in both)
+
     def _take_step(self, order: _Order, instance: objects.Instance) -> Any:
-        if order.name == "remove_volume_connection" and instance.host == self.manager.host:
-            now = _find(order.context, instance.uuid)  # it is nova-manage's, and no migration's
-            return order.carry_out() if now and now.host == instance.host else None
-        if not (reason := self._why_late(order)):
+        if self._is_nova_manages(order, instance) or not (reason := self._why_late(order)):
             return order.carry_out()
         if order.name in entries.ADVANCES:
             raise exception.MigrationPreCheckError(reason=reason)

@@ -27,6 +27,11 @@ def stamp(context: contexts.RequestContext, instance: str, migration: str) -> No
     context.resource_uuid = instance + _STAMP + migration
 
 
+def stamped_migration(context: contexts.RequestContext) -> str:
+    """Empty if it has no stamp."""
+    return str(context.resource_uuid or "").partition(_STAMP)[2]
+
+
 def why_late(
     manager: ComputeManager,
     step: str,
@@ -59,7 +64,7 @@ def _may_belong(
         return migration.id == int(arguments["migration_id"])
     if sent := arguments.get("migration") or (data and "migration" in data and data.migration):
         return bool(migration.uuid == sent.uuid)
-    stamped = (context.resource_uuid or "").partition(_STAMP)[2]
+    stamped = stamped_migration(context)
     return bool(migration.uuid == stamped if stamped else migration.is_live_migration)
 
 

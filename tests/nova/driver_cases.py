@@ -208,14 +208,12 @@ def test_an_old_order_does_not_reopen_a_migration(nova, status, is_obeyed):
 
 def test_an_instances_own_host_is_neither_prepared_nor_rolled_back(nova):
     nova.start()
-    sent, _ = nova.change(host="there"), nova.migration("preparing", "there", "here")
-    nova.change(host="here")
+    nova.migration("preparing", "there", "here")
     with refused("come here in another way"):
-        nova.manager.pre_live_migration(nova.context, instance=sent)
+        nova.manager.pre_live_migration(nova.context, instance=nova.instance())
     for host in ("here", "there"):
-        nova.change(host=host)
         for name in entries.UNDOINGS:
-            getattr(nova.manager, name)(nova.context, instance=sent)
+            getattr(nova.manager, name)(nova.context, instance=nova.change(host=host))
             assert getattr(nova.own, name).called == (host == "there")
 
 

@@ -120,11 +120,16 @@ def test_novas_own_migration_leaves_its_source_without_gangwayd(nova):
     nova.own.delete_instance_files.assert_called_once()
 
 
-def test_novas_own_rollback_needs_no_destination_to_delete_its_bindings(nova):
+@pytest.mark.parametrize("since", ["nothing", "evacuating", "unshelved"])
+def test_novas_own_rollback_needs_no_destination_to_delete_its_bindings(nova, since):
     nova.start()
-    nova.manager._rollback_live_migration(nova.context, nova.instance(), "there", unshared())
-    teardown = nova.own.network_api.setup_networks_on_host
-    assert teardown.call_args.kwargs == {"host": "there", "teardown": True}
+    instance, data = nova.instance(), unshared(migration=nova.migration("running"))
+    if since == "evacuating":
+        nova.migration("pre-migrating", kind="evacuation")
+    nova.change(host="there" if since == "unshelved" else "here")
+    nova.manager._rollback_live_migration(nova.context, instance, "there", data)
+    calls = [each.kwargs for each in nova.own.network_api.setup_networks_on_host.call_args_list]
+    assert calls == [{"host": "there", "teardown": True}] * (since == "nothing")
 
 
 def test_a_source_does_not_touch_its_bases_during_a_move(nova):

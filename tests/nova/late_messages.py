@@ -10,7 +10,7 @@ import subprocess
 import pytest
 from gangway_lab import libvirt_host, linux
 from gangway_lab.errors import LabError
-from moves import held, never_twice
+from moves import held, never_twice, strike
 from nova_lab import cloud, servers
 from nova_lab.api import NOVA, Api
 from nova_lab.site import CONTROLLER, PATIENCE
@@ -92,13 +92,19 @@ def fail_novas_own(site, server):
     server.wait_for_agreement()
 
 
+def abort(site, server):
+    """Returns once the source has heard of it."""
+    query = "SELECT id FROM nova.instance_actions_events WHERE event LIKE '%abort' AND result > ''"
+    before = ask_databases(site, query)
+    Api(site).delete(NOVA, f"/servers/{server.id}/migrations/{server.migrations()[-1]['id']}")
+    site.wait_for("the abort", lambda: ask_databases(site, query) != before)
+
+
 def abort_gangways(site, server):
     with held(site, server, "copying") as is_caught:
         command = move(site, server, AWAY)
         site.wait_for("the move", is_caught)
-        Api(site).delete(NOVA, f"/servers/{server.id}/migrations/{server.migrations()[-1]['id']}")
-        query = "SELECT result FROM nova.instance_actions_events WHERE event LIKE '%abort'"
-        site.wait_for("the source to hear of it", lambda: ask_databases(site, query) == ["Success"])
+        abort(site, server)
     assert command.wait(PATIENCE) != 0
     server.wait_for_agreement()
 
@@ -145,3 +151,17 @@ def test_no_earlier_message_changes_a_later_move(site, server, tap, earlier, hos
         finish(site, server, command, host)
     deliver_in_vain(site, server, tap, earlier, "after its end")
     server.check(host.split("-")[0])
+
+
+def test_novas_own_rollback_leaves_its_disks_until_gangwayd_answers(site, server):
+    log, folder = site.logs / f"nova-compute.{AWAY}.log", site.instances_of(AWAY) / server.id
+    restart = strike(site, "gangwayd", AWAY)
+    with held(site, server, "preparing") as is_caught:
+        server.act("os-migrateLive", {"host": AWAY, "block_migration": "auto"})
+        site.wait_for("the preparation", is_caught)
+        abort(site, server)
+    site.wait_for("the rollback", lambda: "alone: gangwayd does not answer" in log.read_text())
+    assert (folder / "disk").exists()
+    restart()
+    server.check("r01")
+    assert not folder.exists()

@@ -190,3 +190,16 @@ def test_an_error_of_novas_conductor_is_undone_once_neutron_is_back(nova):
     nova.start()
     nova.poll(finish=[{"instance": nova.uuid, "migration": migration.uuid, "outcome": "stayed"}])
     assert nova.instance().vm_state == "active"
+
+
+def test_a_migration_that_a_slow_conductor_hands_over_is_left_to_its_source(nova, monkeypatch):
+    def hand_over(seconds):
+        database.migration_update(nova.context, migration.id, {"dest_compute": "here"})
+
+    nova.change(host="there", task_state="migrating")
+    nova.neutron.bindings = {"there": "ACTIVE", "here": "INACTIVE"}
+    migration = nova.migration("accepted", "there", None)
+    nova.start()
+    monkeypatch.setattr("gangway_nova.agent.time.sleep", hand_over)
+    nova.poll(finish=[{"instance": nova.uuid, "migration": migration.uuid, "outcome": "stayed"}])
+    assert (nova.status(migration), nova.instance().task_state) == ("accepted", "migrating")

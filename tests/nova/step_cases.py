@@ -147,7 +147,10 @@ def test_a_restarted_source_still_names_its_migration(tmp_path, monkeypatch):
 
 
 def test_nova_manage_can_disconnect_a_volume_on_its_instances_host(nova):
-    sent = {"instance": nova.instance()}
+    of_a_late_source = context_of_source(nova, nova.migration("error", "there", "here"))
+    sent = {"instance": nova.change(vm_state="stopped")}
     assert acts(nova, DISCONNECT, nova.context, sent)
+    assert not acts(nova, DISCONNECT, of_a_late_source, sent)
+    nova.migration("done", "here", "there", "evacuation")
     nova.change(host="there")
     assert not acts(nova, DISCONNECT, nova.context, sent)

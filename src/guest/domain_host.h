@@ -186,7 +186,11 @@ class DomainHost {
   virtual std::string why_no_place(const std::string& /*uuid*/, const Path&) { return ""; }
   // Whether the domain has that file among its disks, as it runs or for its next boot.
   virtual bool has_disk(const std::string& /*uuid*/, const Path&) { return true; }
-  // These two ask no libvirtd.
+  // These three ask no libvirtd. The first's result throws if others have written to that file
+  // since.
+  virtual std::function<void()> watch_own_copy(const File&, const Path&) {
+    return [] {};
+  }
   virtual std::string identity_of(const Path&) { return ""; }  // as storage_identity(), or empty
   struct Reading {                                             // see libvirt/storage/content.h
     std::optional<std::string> digest;

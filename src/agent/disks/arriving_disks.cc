@@ -40,6 +40,7 @@ Task<> ArrivingDisks::accept() {
   for (const auto& disk : files_->disks()) disk->freeze();
   const auto mark = [&] {
     check_headers();
+    files_->require_no_other_writer();
     custody_.mark_whole(files_->disks().size());
   };
   co_await blocking().run(mark, Priority::kUrgent);

@@ -73,6 +73,11 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
   }
   co_await make_copy(request.facts());
   if (is_written && !domain_.is_shut_off() && !is_staging()) {
+    const auto watch = [&](DomainHost& host) {
+      return host.watch_own_copy(copy_->copy().file(), path_);
+    };
+    std::function<void()> check = co_await parts_.libvirt.peek(watch);
+    watches_.push_back(std::move(check));
     disks_.push_back(std::move(copy_));
     co_await allow(index_);
     finish_file();
@@ -286,6 +291,10 @@ Task<> ArrivingFiles::hide_disks() {
     };
     if (!co_await disk->name_as(hidden)) throw Error(Error::kConflict, "{} is in the way", name);
   }
+}
+
+void ArrivingFiles::require_no_other_writer() const {
+  for (const auto& check : watches_) check();
 }
 
 Task<> ArrivingFiles::require_places() {

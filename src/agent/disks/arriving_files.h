@@ -42,6 +42,9 @@ class ArrivingFiles {
   // Nothing has come to be in the way of the disks, and nothing has changed the files that a domain
   // which is shut off reads. A running one's are compared as its new QEMU has them open.
   Task<> require_places();
+  // A running guest's copies are not read again, so nobody else may have written to them. It
+  // blocks.
+  void require_no_other_writer() const;
   const std::vector<std::shared_ptr<IncomingCopy>>& disks() const {
     return disks_;
   }  // written ones
@@ -78,6 +81,7 @@ class ArrivingFiles {
   std::deque<int> to_compare_;              // read-only files that have their names here
   std::map<Path, struct stat> read_files_;  // as they were when they were placed or compared
   std::vector<std::shared_ptr<IncomingCopy>> disks_;
+  std::vector<std::function<void()>> watches_;  // of a running guest's
   guest::DomainHost::Prepared allowed_{.is_by_manager = false};
   std::shared_ptr<void> allowance_;
   std::map<int, uint64_t> promised_bytes_;  // by file: the room that its copy has yet to take

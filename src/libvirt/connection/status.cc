@@ -87,6 +87,18 @@ bool awaits_finish(const std::string& name) {
       "@phase='prepare']");
 }
 
+std::optional<std::map<std::string, unsigned>> indexes_in(const std::string& name,
+                                                          const guest::Process& qemu) {
+  const pugi::xml_document status = read_status(name);
+  if (!qemu.is_alive() || !status.first_child()) return std::nullopt;
+  std::map<std::string, unsigned> indexes;
+  for (const pugi::xpath_node& disk : status.select_nodes("domstatus/domain/devices/disk")) {
+    indexes[disk.node().child("target").attribute("dev").value()] =
+        disk.node().child("source").attribute("index").as_uint();
+  }
+  return indexes;
+}
+
 // libvirtd holds a lock on its pid files, whose content may be left from one that has died. A
 // domain that is called "driver" takes the first file for its QEMU, and removes it when it stops.
 static std::optional<std::pair<pid_t, Path>> libvirtd_and_its_file() {

@@ -3,6 +3,7 @@
 // They throw Error if a file is there but cannot be read.
 #pragma once
 
+#include <map>
 #include <pugixml.hpp>
 
 #include "guest/process/process.h"
@@ -29,6 +30,11 @@ bool is_paused_without_job(const std::string& name);
 bool is_arriving(const std::string& name);
 // Whether it has been prepared for a migration, and libvirt has not been told to finish that.
 bool awaits_finish(const std::string& name);
+
+// libvirt numbers each image that it gives to a QEMU, and never uses a number again. Returns the
+// number of each disk's top image, by the disk's target, or nothing if that QEMU has no status.
+std::optional<std::map<std::string, unsigned>> indexes_in(const std::string& name,
+                                                          const guest::Process& qemu);
 
 std::optional<pid_t> find_libvirtd();
 bool is_libvirtd_down();  // false also for one whose process cannot be seen from here

@@ -38,6 +38,7 @@
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/kept_state.h"
+#include "libvirt/storage/other_writers.h"
 #include "libvirt/storage/tpm.h"
 
 namespace gangway::libvirt {
@@ -373,6 +374,9 @@ class Host final : public guest::DomainHost {
     });
   }
 
+  std::function<void()> watch_own_copy(const File& file, const Path& path) override {
+    return libvirt::watch_own_copy(file, path);
+  }
   std::string identity_of(const Path& path) override { return storage_identity(path).value_or(""); }
   Reading digest_of(const Path& path) override { return {poll_digest(path), percent_read(path)}; }
 

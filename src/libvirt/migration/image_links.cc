@@ -94,20 +94,6 @@ bool writes_to(const guest::Process& qemu, const std::optional<FileId>& id) {
   return writes && qemu.is_alive();
 }
 
-// libvirt numbers each image that it gives to a QEMU, and never uses a number again. Returns the
-// number of each disk's top image, by the disk's target, or nothing if that QEMU has no status.
-std::optional<std::map<std::string, unsigned>> indexes_in(const std::string& name,
-                                                          const guest::Process& qemu) {
-  const pugi::xml_document status = read_status(name);
-  if (!qemu.is_alive() || !status.first_child()) return std::nullopt;
-  std::map<std::string, unsigned> indexes;
-  for (const pugi::xpath_node& disk : status.select_nodes("domstatus/domain/devices/disk")) {
-    indexes[disk.node().child("target").attribute("dev").value()] =
-        disk.node().child("source").attribute("index").as_uint();
-  }
-  return indexes;
-}
-
 // Or it would be taken for one that has replaced the image in this attempt, and get its path.
 void rename_old_aside(const Image& image) {
   const auto status = stat_if_visible(image.aside(), AT_SYMLINK_NOFOLLOW);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/names.h"
+#include "libvirt/connection/spare_threads.h"
 
 namespace gangway::libvirt {
 
@@ -86,6 +87,28 @@ void OtherWriters::check() {
     if (openers.empty() && count < events.size()) return;
   }
   throw Error(Error::kConflict, "other programs keep opening {:.200}", path_.string());
+}
+
+// The kernel merges one process's events, so this one's own writes leave only one.
+std::function<void()> watch_own_copy(const File& file, const Path& path) {
+  // To close it takes milliseconds.
+  const std::shared_ptr<File> events(
+      new File(::fanotify_init(FAN_CLASS_NOTIF | FAN_CLOEXEC | FAN_NONBLOCK, O_RDONLY | O_CLOEXEC)),
+      [](File* last) { start_on_spare_thread([last] { delete last; }); });
+  if (!*events || ::fanotify_mark(events->descriptor(), FAN_MARK_ADD, FAN_MODIFY, file.descriptor(),
+                                  nullptr) != 0) {
+    throw system_error(fmt::format("watching {:.200} with fanotify", path.string()));
+  }
+  return [events, path] {
+    fanotify_event_metadata event{};
+    while (::read(events->descriptor(), &event, sizeof event) > 0) {
+      const File opened(event.fd);
+      if (event.pid == ::getpid()) continue;
+      throw Error(Error::kConflict, "another program has written to the copy of {:.200}",
+                  path.string());
+    }
+    if (errno != EAGAIN) throw system_error("watching " + path.string());
+  };
 }
 
 }  // namespace gangway::libvirt

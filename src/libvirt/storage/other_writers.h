@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/error.h"
 #include "guest/process/procfs.h"
 
@@ -27,5 +29,10 @@ class OtherWriters {
   const File events_;
   guest::procfs::FileId id_;
 };
+
+// For a copy that only this process writes, but that libvirt and QEMU open too. The result throws
+// Error::kConflict if another has written to it since, other than through a mapping or with
+// asynchronous I/O. Any thread may call and drop it.
+std::function<void()> watch_own_copy(const File& file, const Path& path);
 
 }  // namespace gangway::libvirt

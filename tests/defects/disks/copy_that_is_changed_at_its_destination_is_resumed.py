@@ -1,11 +1,10 @@
-"""Another program of root's writes into the hidden copy of a running guest's disk. The guest resumes on it.
+"""Another program of root's writes into the hidden copy of a running guest's disk. The guest must not resume on it.
 
 Control: nobody touches the copy.
 """
 
-# Open: the destination hashes each chunk as it lands, and neither reads the copy again nor watches it.
 # Breaks: Q1
-# Slow: it is a known limit.
+# Slow: tests/unit/libvirt/other_writers_test.cc has the short form.
 
 import os
 

@@ -1,5 +1,6 @@
 #include "disks/custody.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include "base/absent.h"
@@ -269,10 +270,11 @@ File find_even_if_hidden(const Path& path) {
     return found;
   };
   if (File found = find(path)) return found;
-  const std::string end = fmt::format("-{}{}", shortened(path.filename()), kMoving);
+  const std::string end = shortened(path.filename()) + kMoving;
   for (const Path& each : list_or_absent(path.parent_path())) {
-    if (!each.filename().native().starts_with(kOwnPrefix) || !each.native().ends_with(end))
-      continue;
+    const std::vector<std::string> parts =
+        absl::StrSplit(each.filename().native(), absl::MaxSplits('-', 3));
+    if (parts.size() != 4 || parts[0] != kOwnPrefix || parts[3] != end) continue;
     if (File found = find(each)) return found;
   }
   return find(path);

@@ -101,9 +101,11 @@ def test_the_move_of_a_running_guest(lab, calls, ending):
         drain.wait(300)
         wait_for(lambda: not move_files(lab))
         calls.stop()
-        for host in fleet.uris:  # a copy whose last check has failed is kept
-            for kept in fleet.hidden(host, ".kept"):
-                (fleet.images(host) / kept).unlink()
+        # In doubt a host keeps a copy, or the second link to an image, which has no extension.
+        for host in fleet.uris:
+            for file in (fleet.images(host) / name for name in fleet.hidden(host)):
+                if file.suffix in (".kept", ""):
+                    file.unlink(missing_ok=True)
         fleet.assert_whole_on_one_host()
         fleet.wait_until_live()
         bring_home(fleet)

@@ -74,7 +74,11 @@ def test_a_base_that_changes_at_the_destination_is_noticed(lab, change):
     assert fleet.content(keeper) == content
 
 
-def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab):
+STAYS_REFUSED = pytest.param(True, marks=[pytest.mark.known_issue, pytest.mark.xfail(strict=False)])
+
+
+@pytest.mark.parametrize("is_settled", [False, STAYS_REFUSED])
+def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab, is_settled):
     fleet = RunningFleet(lab)
     fleet.domain(SOURCE, "db").undefine()
     _, released = fleet.drain_until("resuming")
@@ -82,10 +86,14 @@ def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab):
     released.set()
     lab.gangway("drains", "cancel")
     folder = fleet.images(DESTINATION) / "db"
-    folder.rename(folder.parent.with_name("not-mounted"))
+    folder.rename(away := folder.parent.with_name("not-mounted"))
     bring_back(fleet)
     wait_for(lambda: f"were handed over to {DESTINATION}" in trouble_of(lab) or not move_files(lab))
     assert not set(WRITTEN) & set(fleet.names(SOURCE))
+    if is_settled:
+        away.rename(folder)
+        lab.gangway("vm", "settle", "db", "--on", DESTINATION)
+        fleet.assert_has_all_writes(DESTINATION)
 
 
 def test_a_disk_that_is_detached_and_deleted_in_its_move_does_not_fence_its_domain(lab):
@@ -99,6 +107,22 @@ def test_a_disk_that_is_detached_and_deleted_in_its_move_does_not_fence_its_doma
     released.set()
     drain.wait(300)
     assert fleet.assert_whole_on_one_host() == SOURCE
+
+
+def test_nor_does_one_that_is_deleted_while_the_destination_has_a_whole_copy(lab):
+    fleet = LocalFleet(lab)
+    content = fleet.define_db()
+    _, released = hold_in(fleet, "checking")
+    fleet.cut_power(SOURCE, "kill", confirm=False)
+    released.set()
+    lab.gangway("drains", "cancel")
+    domain = fleet.domain(SOURCE, "db")
+    domain.detachDeviceFlags(drive("db/data.raw", "vdb"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    (hidden,) = fleet.hidden(SOURCE, "data.raw.moving")
+    (fleet.images(SOURCE) / hidden).unlink()
+    del content["db/data.raw"]
+    bring_back(fleet)
+    assert fleet.assert_whole_on_one_host(content) == SOURCE
 
 
 def test_a_template_stays_while_a_move_hides_its_clone(lab):

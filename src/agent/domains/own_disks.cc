@@ -21,7 +21,7 @@ Task<std::string> why_disks_are_missing(DomainParts& parts, MoveId move,
 }
 
 Task<std::string> doubt_about_own_disks(DomainParts& parts, MoveId move, proto::MoveFile file,
-                                        proto::Verdict verdict, bool is_returned) {
+                                        proto::Verdict verdict, bool is_returned, bool is_defined) {
   const std::string &self = parts.ledger.self().host, &name = file.guest().name();
   if (is_returned) {
     co_return fmt::format(
@@ -34,12 +34,20 @@ Task<std::string> doubt_about_own_disks(DomainParts& parts, MoveId move, proto::
       std::ranges::find_if(verdict.unsettled(), [&](auto& at) { return at != self; });
   if (verdict.wait().cause() != proto::Verdict::Wait::DISKS || other == verdict.unsettled().end())
     co_return "";
-  const std::string reason = co_await why_disks_are_missing(parts, move, file.guest().libvirt());
+  // Its owner may have removed a disk, or the whole domain. But a host that has rebooted may have
+  // lost the definition too.
+  const bool may_have_lost_all = !is_defined && verdict.boot_id() != parts.ledger.self().boot_id;
+  const proto::LibvirtDomain& domain = file.guest().libvirt();
+  const std::string reason = co_await parts.libvirt.run([&](DomainHost& host) {
+    return Custody(host.disk_directories(), move, domain).why_missing([&](const Path& path) {
+      return may_have_lost_all || host.has_disk(domain.uuid(), path);
+    });
+  });
   if (reason.empty()) co_return "";
   co_return fmt::format(
-      "{0}. If it is lost, {2} may have a whole copy: run `gangway vm settle {1} --on {2} "
+      "on {3}, {0}. If it is lost, {2} may have a whole copy: run `gangway vm settle {1} --on {2} "
       "--accept-old-disks`",
-      reason, name, *other);
+      reason, name, *other, self);
 }
 
 Task<bool> are_disks_torn(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {

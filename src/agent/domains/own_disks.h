@@ -13,7 +13,7 @@ Task<std::string> why_disks_are_missing(DomainParts& parts, MoveId move,
 // For a source that has won, and where the domain is down. Empty unless the other end may have
 // better disks, and an administrator must choose.
 Task<std::string> doubt_about_own_disks(DomainParts& parts, MoveId move, proto::MoveFile file,
-                                        proto::Verdict verdict, bool is_returned);
+                                        proto::Verdict verdict, bool is_returned, bool is_defined);
 
 // For a destination. A torn copy is of no use to anybody.
 Task<bool> are_disks_torn(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);

@@ -104,7 +104,8 @@ Task<> Settler::gather_facts() {
   if (!facts_.is_source || !has_won || facts_.is_awarded || facts_.process != Process::kNone)
     co_return;
   if (domain_.has_local_disks()) {
-    doubt_ = co_await doubt_about_own_disks(parts_, move_, file_, verdict, is_returned(facts_));
+    doubt_ = co_await doubt_about_own_disks(parts_, move_, file_, verdict, is_returned(facts_),
+                                            facts_.is_defined);
   } else if (is_returned(facts_) && (facts_.is_defined || !domain_.is_transient())) {
     // Without a definition here, the destination has the only one.
     doubt_ = co_await doubt_about_disks(parts_, file_.guest());

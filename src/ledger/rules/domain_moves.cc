@@ -40,13 +40,12 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
 
 // A source that learns that it has won may remove its move file at any moment. After a
 // return it must first say so, since the destination may have a later definition. So too
-// after a reboot, since it may have come back without its local disks.
+// with local disks, until it has found them.
 DomainAnswer show_verdict(Effect effect, MoveRecord move, const RequestContext& in) {
   const std::string& host = in.caller;
   if (host == move.source() && move.domain().source_is_fenced()) {
     move.mutable_domain()->clear_source_is_fenced();
-    const bool may_lack_disks =
-        move.domain().disks_host() == host && move.domain().boot_id() != in.caller_boot_id;
+    const bool may_lack_disks = move.domain().disks_host() == host;
     if (is_returned(move) || may_lack_disks)
       move.mutable_domain()->mutable_wait()->set_cause(Wait::DISKS);
     effect.move = move;

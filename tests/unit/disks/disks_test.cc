@@ -316,6 +316,7 @@ TEST_F(Disks, ALoserTouchesOnlyWhatItsMoveHasHiddenAndOnlyOldCopiesExpire) {
 }
 
 TEST_F(Disks, AHiddenOneIsFoundByItsOwnName) {
+  scratch_.write("images/.gangway-0000000000000abc-0-other-db.moving", "another");
   EXPECT_FALSE(find_even_if_hidden(scratch_ / "images/db"));
   hide();
   EXPECT_EQ(find_even_if_hidden(scratch_ / "images/db").size(), 4);

@@ -54,7 +54,7 @@ class DomainMove : public testing::Test {
     const auto answer = apply_to_domain(
         guest_ ? &*guest_ : nullptr, decided != moves_.end() ? &decided->second : nullptr, change,
         {.caller = caller,
-         .caller_boot_id = boot_id_,
+         .caller_boot_id = "boot",
          .drain_running = true,
          .unix_ms = 7,
          .is_ordered = is_ordered_});
@@ -71,7 +71,6 @@ class DomainMove : public testing::Test {
   }
 
   bool is_ordered_ = true;
-  std::string boot_id_ = "boot";
   std::optional<GuestRecord> guest_;
   std::map<uint64_t, MoveRecord> moves_;
   proto::SavedDomain saved_;
@@ -123,11 +122,10 @@ TEST_F(DomainMove, CountsItsSourceAsFencedOnlyWhileThatCertainlyHasItsMoveFile) 
   EXPECT_FALSE(moves_[2].domain().source_is_fenced());
 }
 
-TEST_F(DomainMove, WithLocalDisksIsKeptByItsLoserUntilASourceThatHasRebootedHasFoundThem) {
+TEST_F(DomainMove, WithLocalDisksIsKeptByItsLoserUntilItsSourceHasFoundThem) {
   by("a", open("definition { libvirt { has_local_disks: true } }"));
   by("b", "confirm { move: 2 has_begun: true }");
   by("b", "abort { id: 2 }");
-  boot_id_ = "second";
   EXPECT_EQ(told("a"), Verdict::kWon);
   EXPECT_TRUE(by("b", "confirm { move: 2 }")->awaits_keeper());
   by("a", "confirm { move: 2 wait { boot_id: 'second' } }");

@@ -34,9 +34,11 @@ A suspend while Gangway has the guest paused [is still lost](bugs/suspend-in-the
 libvirt gives up a domain's leases at each stop of QEMU's, and takes them only in its own resume. Where QEMU may have resumed a guest by itself, Gangway makes one more quiet stop.
 That is a single job of libvirt's, so it undoes no suspend, and it ends even if the daemon dies. A suspend and a resume would do neither.
 
+A libvirtd that dies in a stop [leaves the paused guest its leases](bugs/own-lease-keeps-a-guest-paused.md). Only then, and only for a domain with one lease, does Gangway have QEMU resume a guest that libvirt will not.
+
 sanlock was not tried. The destination gets its leases' versions from the first Begin, and a quiet stop may raise them.
 
 ## The test
 
 `tests/e2e/crossings.py` holds one call of the source, lets the owner suspend or resume, and then cancels the drain, kills the daemon or restarts libvirtd. The hosts run virtlockd.
-CI has six such cases. `test_each_call_is_crossed` has each call with each of those, in a pause that is in time and in one that is late.
+CI has three such cases. `test_each_call_is_crossed` has each call with each of those, in a pause that is in time and in one that is late.

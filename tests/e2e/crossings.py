@@ -1,6 +1,7 @@
 """Holds one call of a source's daemon to its libvirtd, while an owner acts and a fault strikes."""
 
 import contextlib
+import json
 import re
 import subprocess
 import threading
@@ -65,6 +66,8 @@ class Crossings:
                     self._strike(pool, guest, fault)
             if calls and owner:
                 due = command.result()
+        if "cancel" in faults:
+            wait_for(self._has_ended_its_moves)
         # After a restart of libvirtd, nothing shows who has made a stop that was under way.
         self._check(guest, due, may_guess="libvirtd" in faults and is_stopping(calls or []))
         return calls
@@ -82,6 +85,7 @@ class Crossings:
                 released.wait()
 
         self._on_call = on_call
+        (self._lab.folder / "said").write_text("")
         words = ["vm", "move", guest.name, "--to", DESTINATION]
         with self._gangway(*words, "--max-pause", f"{LIMIT if is_late else 60}s") as move:
             try:
@@ -95,7 +99,13 @@ class Crossings:
 
     def _gangway(self, *words):
         command = [BIN / "gangway", "--config", self._lab.layout.client_config, *words]
-        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        with open(self._lab.folder / "said", "a") as said:
+            return subprocess.Popen(command, stdout=said)
+
+    def _drain(self):
+        """The id that the last `vm move` has printed."""
+        said = self._lab.folder / "said"
+        return wait_for(lambda: re.search(r"d-[0-9a-f]{10}", said.read_text()))[0]
 
     def _give(self, pool, guest, verb):
         """The result has the states in which the guest may end."""
@@ -118,7 +128,7 @@ class Crossings:
 
     def _strike(self, pool, guest, fault):
         if fault == "cancel":
-            pool.submit(lambda: self._gangway("drains", "cancel").wait())
+            pool.submit(lambda: self._gangway("drains", "cancel", self._drain()).wait())
             deadline = time.monotonic() + 3  # a guest that was handed over stays there
             wait_for(lambda: "r02" not in guest.states() or time.monotonic() > deadline)
         elif fault == "kill":
@@ -127,6 +137,13 @@ class Crossings:
             self._lab.command("strike", "kill-libvirtd", SOURCE)
             self._lab.command("undo", "kill-libvirtd")
             self._fleet.wait_for_libvirtd(SOURCE)
+
+    def _has_ended_its_moves(self):
+        """A cancelled drain does not wait for that, and until then the source may stop the guest."""
+        ended = re.findall(r" (?:aborted:|moved to) .* move=(\w+)", self._fleet.log(SOURCE))
+        command = [BIN / "gangway", "--config", self._lab.layout.client_config, "drains", "report"]
+        report = subprocess.run([*command, self._drain(), "--json"], stdout=subprocess.PIPE).stdout
+        return all(f"{int(move['id']):016x}" in ended for move in json.loads(report)["moves"])
 
     def _check(self, guest, due, may_guess):
         fleet, name = self._fleet, guest.name

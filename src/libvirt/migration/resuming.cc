@@ -1,11 +1,42 @@
 #include "libvirt/migration/resuming.h"
 
+#include <libvirt/virterror.h>
+
+#include <fstream>
 #include <thread>
 
+#include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/migration/quiet_stop.h"
 #include "libvirt/qemu/monitor.h"
 
 namespace gangway::libvirt {
+namespace {
+
+// virtlockd keeps the file of each lease open while it has that. libvirt's refusal has the file's
+// path in quotes, or only its name if it is in a lockspace.
+bool is_lease_of_this_host(std::string_view refusal) {
+  pid_t virtlockd = 0;
+  if (!(std::ifstream("/run/virtlockd.pid") >> virtlockd)) return false;
+  bool is_open = false;
+  guest::procfs::visit_descriptors(virtlockd, [&](const std::string& link, const struct statx&) {
+    std::error_code closed;
+    const Path file = std::filesystem::read_symlink(link, closed);
+    if (closed) return;
+    for (const Path& name : {file, file.filename()})
+      is_open |= refusal.find("'" + name.string() + "'") != refusal.npos;
+  });
+  return is_open;
+}
+
+// A resume that is refused one lease keeps those before it, so no refusal tells of any other.
+bool has_one_lease(const DomainHandle& domain) {
+  return xml_without_waiting(domain)
+             .select_nodes("domain/devices/disk[not(readonly)] | domain/devices/lease")
+             .size() == 1;
+}
+
+}  // namespace
 
 // An error alone does not show that it still has not: QEMU may
 // have died just after it began. So QEMU must also answer a later question, and still be paused as
@@ -27,8 +58,18 @@ std::string resume_or_tell_why_not(const DomainHandle& domain) {
 void resume_if_paused(const DomainHandle& domain) {
   const Time deadline = now() + 2s;
   while (virDomainResume(domain.get()) != 0) {
+    const bool is_locked = virGetLastErrorCode() == VIR_ERR_RESOURCE_BUSY;
     const Error error = last_error();
     if (state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return;
+    // A libvirtd that dies in a stop or a resume leaves the paused guest its leases, and virtlockd
+    // grants none twice. QEMU's own locks keep another domain of this host from the same disks.
+    if (is_locked && has_one_lease(domain) && is_lease_of_this_host(error.what())) {
+      order_qemu(domain.get(), "cont");
+      renew_leases(domain);
+      const auto [state, reason] = state_of(domain.get());
+      if (state != VIR_DOMAIN_PAUSED || reason == VIR_DOMAIN_PAUSED_USER) return;
+      throw Error(error);
+    }
     if (now() > deadline) throw Error(error);
     std::this_thread::sleep_for(20ms);
   }

@@ -2,6 +2,8 @@
 
 #include <sys/syscall.h>
 
+#include <utility>
+
 #include "guest/process/procfs.h"
 #include "libvirt/connection/spare_threads.h"
 #include "libvirt/qemu/throttle.h"
@@ -10,6 +12,8 @@ namespace gangway::libvirt {
 namespace {
 
 constexpr Duration kLookInterval = 2ms;
+// A paused processor wakes too, as when somebody asks for its registers. That can span two looks.
+constexpr int kLooksWithRuns = 3;
 
 // QEMU's first thread starts the devices, and may have a processor do a task for one meanwhile.
 bool is_back_in_main_loop(const guest::Process& qemu) {
@@ -25,10 +29,13 @@ FirstRun::FirstRun(const guest::Process& qemu) {
     const std::vector<pid_t> threads = find_processor_threads(qemu);
     if (threads.empty()) return;
     const auto times_run = [&] { return guest::procfs::read(threads.front(), "schedstat"); };
-    for (const auto at_first = times_run();; std::this_thread::sleep_for(kLookInterval)) {
+    int runs = 0;
+    for (auto before = times_run();; std::this_thread::sleep_for(kLookInterval)) {
       const std::shared_ptr<std::atomic<Time>> seen_at = wanted.lock();
       if (!seen_at) return;
-      if (times_run() != at_first && is_back_in_main_loop(qemu)) return seen_at->store(now());
+      const auto times = times_run();
+      runs += std::exchange(before, times) != times;
+      if (runs >= kLooksWithRuns && is_back_in_main_loop(qemu)) return seen_at->store(now());
     }
   });
 }

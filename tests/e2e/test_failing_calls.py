@@ -82,6 +82,9 @@ def test_the_move_of_a_definition_and_then_a_blackout(lab, calls):
 @pytest.mark.parametrize("ending", ["commit", "abort", "settle"])
 def test_the_move_of_a_running_guest(lab, calls, ending):
     fleet = RunningFleet(lab)
+    for host in fleet.uris:  # later daemons must use the relay too
+        config, relay = lab.layout.host(host).config, "qemu+unix:///system?socket=/run/relay"
+        config.write_text(config.read_text().replace("qemu:///system", relay))
     for begin in calls.each():
         if ending == "commit":
             begin()

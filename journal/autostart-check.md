@@ -7,7 +7,7 @@ Nothing on its disk can tell it, since it was off when that happened. But a host
 The hook refuses those, and libvirt itself starts the rest. libvirtd answers calls only after its autostarts, so its first answer empties the file. A later `virsh start` or arrival is never refused for this.
 
 The coordinator asks the hosts that list such a domain. It asks all live hosts if the caller has been confirmed off and one of these domains still counts as down, since a list can be a second or two old.
-A silent host counts with its last list. The doctor and a roll put the same question before a boot.
+A silent host counts with its last list, unless the caller has been seen to run that domain since. The doctor and a roll put the same question before a boot.
 
 | option | why not |
 |---|---|
@@ -21,4 +21,4 @@ A silent host counts with its last list. The doctor and a roll put the same ques
 We built only the chosen one. 30 s is a judgement and no measurement: a lab's host needs about a second, and a real one may wait for its switch port.
 libvirtd tells systemd that it is ready before it has started its domains (`virNetDaemonRun`), so the hold does not delay `gangwayd`, which is ordered after it.
 
-**Not covered.** A host that gets no answer in time. A domain that is shut off on its new host at that moment, or that two hosts autostart at once. What `libvirt-guests` starts, which comes after the autostarts.
+**Not covered.** A host that gets no answer in time. A domain on a host that has been silent since before the coordinator was elected. A domain that is shut off on its new host at that moment, or that two hosts autostart at once. What `libvirt-guests` starts, which comes after the autostarts.

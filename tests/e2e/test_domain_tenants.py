@@ -80,7 +80,7 @@ def test_no_name_and_no_size_of_metadata_silences_a_host(lab):
         huge.setMetadata(kind, text, "t", f"urn:t{i}", LIVE_AND_CONFIG)
     fleet.restart([SOURCE])
     fleet.wait_until_listed({"many": SOURCE, "huge": SOURCE})
-    assert "shorten its metadata" in lab.vms()["huge"]["unmovable"]
+    wait_for(lambda: "shorten its metadata" in lab.vms().get("huge", {}).get("unmovable", ""))
 
     huge.destroy()
     wait_for(lambda: fleet.running() == {"many": SOURCE})

@@ -6,8 +6,9 @@ import subprocess
 import libvirt
 import pytest
 from domains import Fleet
+from gangway_lab import processes
 from harness import BIN, needs_root, wait_for
-from virt import Copy
+from virt import Copy, libvirtd_of
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -53,6 +54,45 @@ def test_a_roll_switches_off_no_host_that_would_autostart_a_second_copy(lab):
     assert not ran.exists()
     second.undefine()
     assert roll.wait(120) == 0 and ran.exists()
+
+
+def test_a_silent_hosts_old_list_bars_nothing_that_has_run_here_since(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    domains = [fleet.start(LOST, name) for name in ("web", "db")]
+    for domain in domains:
+        fleet.connection(OTHER).defineXML(domain.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE))
+    fleet.wait_until_listed({"web": LOST, "db": LOST})
+    fleet.cut_power(LOST, confirm=False)
+    for name in "web", "db":
+        fleet.domain(OTHER, name).setAutostart(True)
+    fleet.domain(OTHER, "web").create()
+    wait_for(lambda: fleet.running().get("web") == OTHER)
+    fleet.cut_power(OTHER, confirm=False)
+
+    lab.command("undo", "power-loss", OTHER)
+    fleet.wait_for_libvirtd(OTHER)
+    assert fleet.copy(OTHER, "web").state == "running"
+    if fleet.copy(OTHER, "db").state != "running":  # a new coordinator would have no such list
+        said = wait_for(lambda: [e["text"] for e in lab.events("db") if "autostarted" in e["text"]])
+        assert "silent host" in said[0] and "undefine" not in said[0]
+
+
+def test_a_restart_of_libvirtd_loses_no_autostart_that_is_being_held(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    fleet.start(LOST, "web", autostart=True)
+    fleet.wait_until_listed({"web": LOST})
+    lab.command("strike", "kill", LOST)
+    fleet.cut_power(LOST, confirm=False)
+    lab.command("undo", "power-loss")
+    everything = lambda: processes.descendants(libvirtd_of(lab, LOST))
+    pid_file = lab.layout.host(LOST).libvirt_run / "libvirtd.pid"
+    wait_for(lambda: pid_file.exists() and pid_file.read_text())
+    wait_for(lambda: any(processes.arguments(pid)[:2] == ["sleep", "0.1"] for pid in everything()))
+    lab.command("strike", "kill-libvirtd", LOST)
+    lab.command("undo", "kill-libvirtd")
+    lab.command("undo", "kill")
+    fleet.wait_for_libvirtd(LOST)
+    assert fleet.copy(LOST, "web").state == "running"
 
 
 @pytest.mark.known_issue

@@ -6,10 +6,16 @@
 
 namespace gangway::agent {
 
+struct SecondCopy {
+  std::string guest;
+  std::string uuid;
+  std::string reason;  // completes "it has autostart here, but ..."
+  std::string remedy;
+};
+
 // It asks the coordinator, unless no domain with autostart is shut off here. Throws if it cannot
 // tell.
-Task<std::vector<proto::LibvirtDomain>> find_second_copies(Libvirt& libvirt,
-                                                           ledger::Client& ledger);
+Task<std::vector<SecondCopy>> find_second_copies(Libvirt& libvirt, ledger::Client& ledger);
 
 // Lets libvirt autostart all other domains, if this host has just booted. It returns once they are
 // no longer held.

@@ -97,7 +97,12 @@ void Inventory::set_listing(const std::string& name, Listing listing) {
     listed_by_[uuid].erase(name);
     if (listed_by_[uuid].empty()) listed_by_.erase(uuid);
   }
-  for (const auto& [uuid, domain] : listing.domains) listed_by_[uuid].insert(name);
+  for (const auto& [uuid, domain] : listing.domains) {
+    for (const std::string& other : listed_by_[uuid]) {
+      if (listing.has_process_of(uuid)) hosts_[other].listing.domains.at(uuid).later_on = name;
+    }
+    listed_by_[uuid].insert(name);
+  }
   with_fences_.erase(name);
   if (!listing.fences.empty()) with_fences_.insert(name);
   hosts_[name].listing = std::move(listing);

@@ -14,6 +14,7 @@ struct Listing {
     std::string name;  // libvirt's
     proto::Inventory::Domain::State state{};
     bool is_described = false;  // it is active, and its definition is well formed
+    std::string later_on{};     // the last other host to list a process of it, since this list
   };
 
   bool has_process_of(const std::string& uuid) const {

@@ -42,16 +42,22 @@ Task<proto::Inventory> active_elsewhere(Coordinator& coordinator, proto::Invento
   LastSeen seen(cluster);
   proto::Inventory active;
   for (const std::string& uuid : uuids) {
-    // The answers have renewed the lists, which also have what silent hosts ran.
-    Holders others = seen.holders_of(uuid);
-    others.running.merge(holders_of(uuid, survey).running);
-    others = others.without({caller});
     // In the pause of a move, it runs on no host.
     const proto::GuestRecord* moving = cluster.ledger.guests.find(cluster.records.moving_as(uuid));
-    if (!others.running.empty() || !others.last_ran.empty() ||
-        (moving != nullptr && moving->owner() != caller &&
-         !moving->definition().libvirt().is_shut_off()))
-      active.add_domains()->mutable_definition()->mutable_libvirt()->set_uuid(uuid);
+    const bool is_certain = !holders_of(uuid, survey).running.empty() ||
+                            (moving != nullptr && moving->owner() != caller &&
+                             !moving->definition().libvirt().is_shut_off());
+    Holders listed = seen.holders_of(uuid).without({caller});
+    listed.running.merge(listed.last_ran);
+    // If the caller has run it since, that list is from before it came there.
+    const auto may_run_it = [&](const std::string& host) {
+      return !survey.of(host).listing &&
+             cluster.inventory.listing(host).domains.at(uuid).later_on != caller;
+    };
+    if (!is_certain && std::ranges::none_of(listed.running, may_run_it)) continue;
+    proto::Inventory::Domain& domain = *active.add_domains();
+    domain.mutable_definition()->mutable_libvirt()->set_uuid(uuid);
+    if (is_certain) domain.set_state(proto::Inventory::Domain::ACTIVE);
   }
   co_return active;
 }

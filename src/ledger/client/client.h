@@ -49,7 +49,8 @@ class Client {
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<std::string> locate_domain(uint64_t move);
   Task<> check_old_copy(std::string uuid, std::string new_host);
-  Task<std::vector<std::string>> active_elsewhere(std::vector<std::string> uuids);  // of those
+  // Those of the UUIDs that another host may run, each with whether that is certain.
+  Task<std::map<std::string, bool>> active_elsewhere(std::vector<std::string> uuids);
   Task<proto::NovaKeeper> nova_keeper(std::string uuid);
   Task<proto::GoingDown> going_down();
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait

@@ -21,11 +21,17 @@ constexpr Duration kLongestHold = 30s;
 
 constexpr char kScript[] =
     R"sh(if [ -e "{0}/autostart/$1.xml" ] || [ -e "{0}/autostart/$1.xml.once" ]; then
-  left={2}
-  while [ ! -e {1} ] && [ $((left -= 1)) -ge 0 ]; do sleep 0.1; done
-  [ -e {1} ] || touch {1}
+  if [ ! -e {1} ]; then
+    # If libvirtd is restarted meanwhile, the next one must not take its autostarts for done.
+    rm -f {3}/autostarted
+    left={2}
+    while [ ! -e {1} ] && [ $((left -= 1)) -ge 0 ]; do sleep 0.1; done
+    read -r pid program state parent rest </proc/$$/stat
+    [ "$parent" = $PPID ] || exit 1
+    touch {3}/autostarted {1}
+  fi
   if [ -s {1} ] && grep -qxF "$uuid" {1}; then
-    printf 'Gangway does not autostart %s, since another host runs it\n' "$1" >&2
+    printf 'Gangway does not autostart %s, since another host may run it\n' "$1" >&2
     exit 1
   fi
 fi)sh";
@@ -35,7 +41,7 @@ std::mutex writing;
 }  // namespace
 
 std::string script_for_autostarts() {
-  return fmt::format(kScript, kDefinitions, kBarred, kLongestHold / 100ms);
+  return fmt::format(kScript, kDefinitions, kBarred, kLongestHold / 100ms, kStateDirectory);
 }
 
 std::vector<proto::LibvirtDomain> find_idle_autostarts() {

@@ -81,7 +81,8 @@ def test_a_restart_of_libvirtd_loses_no_autostart_that_is_being_held(lab):
     fleet = Fleet(lab, hosts=(1, 1))
     fleet.start(LOST, "web", autostart=True)
     fleet.wait_until_listed({"web": LOST})
-    lab.command("strike", "kill", LOST)
+    for host in "control-1", "control-2", "control-3":  # so that the hook goes on holding it
+        lab.command("strike", "kill", host)
     fleet.cut_power(LOST, confirm=False)
     lab.command("undo", "power-loss")
     everything = lambda: processes.descendants(libvirtd_of(lab, LOST))

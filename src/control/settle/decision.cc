@@ -28,8 +28,14 @@ class Case {
     if (moves_.empty()) return decide_repeat();
     if (const auto refusal = check_former_keepers()) return *refusal;
     if (const auto refusal = check_no_rival()) return *refusal;
-    if (request_.paused == PausedCopy::kDiscard && has_file_of_gone_domain(keeper_))
+    if (request_.paused == PausedCopy::kDiscard && has_file_of_gone_domain(keeper_)) {
+      // The keeper's copies get their real names, and a transient domain could be created on them.
+      for (const Move& move : moves_) {
+        if (has_local_disks(move) && !request_.accepts_old_disks)
+          return Refusal{kDisksMayBeOld, {}, index_of(move)};
+      }
       return Award{.ends_without_domain = true, .terms = std::vector<Award::Terms>(moves_.size())};
+    }
     if (const auto refusal = check_local_disks()) return with_way_out(*refusal);
     if (request_.is_one_of_all) return award(/*as_it_is=*/true);
     if (const auto refusal = check_word()) return *refusal;

@@ -343,6 +343,8 @@ TEST(SettleDecision, EndsTheLostMoveOfADeletedDomainOnlyWithDiscard) {
         .saved = has_local_disks ? SettleFacts::kPersistent : SettleFacts::kNotSaved};
     EXPECT_EQ(std::get<Refusal>(decide(facts)).discard_on, "from");
     facts.request = {"from", PausedCopy::kDiscard};
+    EXPECT_EQ(std::holds_alternative<Refusal>(decide(facts)), has_local_disks);
+    facts.request.accepts_old_disks = has_local_disks;
     EXPECT_TRUE(std::get<Award>(decide(facts)).ends_without_domain);
   }
 }

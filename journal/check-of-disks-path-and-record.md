@@ -36,6 +36,12 @@ One record moved nothing after 280 s, since the store had outgrown its caps.
 
 Local disks, Nova, upgrades, certificates, metrics, fast writers and Linux guests were not in those records.
 
+## The checks of the fixes
+
+Three more models then read the fixes, and tried to break them for about half an hour each. They found nine bugs in them, which were fixed in turn, and three more leads in Nova's driver, on its records alone.
+Among them were a guest that was resumed against another host's lease, lost autostarts, and `vm settle --discard` naming stale disks. One changed test had become less strict, and has its old assertions again.
+Not run on the real system: an upgrade from 0.2.0's programs, the store's restores and removals, a real I/O error, and the watch for writes to an arriving disk.
+
 ## Leads that nobody has followed
 
 Those marked * were seen once or twice. The rest were only read.
@@ -50,3 +56,6 @@ Those marked * were seen once or twice. The rest were only read.
 - \* A drain's "Sent" leaves out the disks of shut-off domains.
 - \* Refused: a backing name with `../`, an optional ISO, a path with `//`. A domain with an empty disk and one of 512 bytes aborts again and again.
 - \* On QEMU 10, a preallocated virtio-mem device gave three late pauses. `virsh migrate` failed there too.
+- `store remove` with a mistyped name removes a seat that has no name. A certificate's old date of expiry may cut a connection in mid-move.
+- `.old` disks may be deleted after a migration by hand to a host that then dies. A proxy's passing 404 may make Nova's repair skip a port.
+- \* After Nova's own block migration, a guest's check of its ephemeral disk failed. The cause may be Nova's base files, which differ by host. The stock driver was not compared.

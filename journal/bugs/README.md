@@ -70,7 +70,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
-- **Open:** [A running guest resumes on a copy that another program has changed](copy-that-is-changed-at-its-destination.md)
 - **Open:** [A source whose daemon restarts after the handover never reads its disks again](restarted-source-never-checks-its-disks.md)
 - [A backing chain ends too early, or goes on below a raw file](backing-chain-is-misread.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
@@ -98,6 +97,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
 - [A rightly named disk keeps its old backing chain](named-disk-keeps-its-old-backing-chain.md)
+- [A running guest resumes on a copy that another program has changed](copy-that-is-changed-at-its-destination.md)
 - [A settled domain reads another base image](settled-domain-reads-another-base-image.md)
 - [A settled domain reads another block device as its base image](settled-domain-reads-another-block-device.md)
 - [A shut-off domain arrives on a base image that has changed since it was compared](base-changes-at-the-destination.md)
@@ -115,6 +115,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The advised `vm settle` opens a qcow2 disk as raw](advised-settle-opens-a-qcow2-disk-as-raw.md)
 - [The label of 0.2.0 cannot be told from an administrator's](old-label-cannot-be-told-from-an-administrators.md)
 - [With NFS 3, a lock that outlasts a move hangs the destination's libvirtd](lock-outlasts-a-move.md)
+- [`vm settle --discard` gives old local disks their names back without a word](discard-names-a-stale-local-disk.md)
 - [`vm settle --disk` puts a LUKS disk's encryption on its overlay](settled-overlay-gets-the-encryption-of-its-base.md)
 - [`vm settle` opens a raw base as its guest's header says](raw-base-is-opened-as-its-guests-header-says.md)
 - [`vm settle` takes another file of the same name for the guest's disk](settle-takes-another-file-of-the-same-name.md)
@@ -315,6 +316,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A move misses what happens to its domain (`meanwhile`)
 
+- **Open:** [A waiting command finds the guest paused if the daemon dies in the pause](waiting-command-finds-the-guest-paused.md)
 - **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A guest that goes to sleep just before its pause is woken](guest-that-sleeps-before-its-pause-is-woken.md)
@@ -686,6 +688,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A reboot in a move uses up `autostart --once`](reboot-in-a-move-uses-up-autostart-once.md)
 - [A restart circles among five hosts](restart-circles-among-five-hosts.md)
 - [A restart of libvirtd in the pause kills the guest](libvirtd-restart-in-the-save-kills-the-guest.md)
+- [A restart of libvirtd loses the autostarts that the hook holds](restart-of-libvirtd-loses-held-autostarts.md)
 - [A restart on a host with a nearly full disk waits there for ever](full-disk-keeps-a-restart-paused.md)
 - [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
@@ -693,6 +696,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
 - [A second loss of power, while a host boots a domain after an old disk, keeps that domain down](second-power-loss-after-an-old-disk.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
+- [A silent host's old list keeps a domain from autostarting, and the advice deletes its only definition](silent-hosts-old-list-bars-an-autostart.md)
 - [A source's dead libvirtd keeps a moved domain from starting](dead-libvirtd-keeps-a-moved-domain-down.md)
 - [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
 - [A stranded domain that is recovered as advised loses its autostart](advised-definition-loses-its-autostart.md)
@@ -731,6 +735,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A guest stays paused if its image is replaced on storage without hard links](image-without-hard-links-is-replaced-in-a-pause.md)
 - **Open:** [Storage that stalls as a guest is stopped freezes it](storage-stalls-as-the-guest-stops.md)
+- **Partly fixed:** [A guest's own lease keeps it paused after a restart of libvirtd](own-lease-keeps-a-guest-paused.md)
 - [A cancelled pause leaves a running guest suspended](cancelled-pause-leaves-a-guest-suspended.md)
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
@@ -846,6 +851,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
 - **Open:** [A large domain in huge pages is refused at the default limit](large-domain-in-huge-pages-is-refused.md)
+- **Open:** [A transient domain cannot be settled on the host that has its local disks](transient-domain-with-local-disks-cannot-be-settled.md)
 - **Open:** [An aborted move leaves a backing file in the way of its own domain](aborted-move-leaves-a-backing-file-in-the-way.md)
 - **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)

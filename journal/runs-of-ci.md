@@ -6,6 +6,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 |---|---|---|---|
 | the source of `84bc1e2d` | 3,253 | 1 | 22 |
 | `05f16529` | 3,341 | 4 | 22 |
+| `d3c4cb00` | 3,350 | 1 | 22 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|
@@ -13,6 +14,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | two scripts `…_leaves_a_mount_on_a_disk` | A new default argument in their library hid the fleet that they had put in its place | no | They pass that argument |
 | `test_nonsense_crashes_no_daemon…[r02]` | Its hostile host had claimed domains, and then registered as another machine, which is [now refused](bugs/second-machine-takes-a-hosts-name.md) | perhaps | It registers as the same machine |
 | `test_a_move_is_redirected…` | [Comparing kernels whole](bugs/next-boot-gets-another-kernel-or-secret.md) kept a move from changing its destination | no | Undone for running domains |
+| `test_each_open_defect_names_the_promises…` | Two new scripts named no promise | no | Each names the nearest one |
 
 ## Disturbed runs
 

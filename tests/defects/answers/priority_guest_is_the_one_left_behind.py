@@ -4,7 +4,7 @@ smallest. The drain gives all the room to guests of priority 0, and refuses `db`
 # Open: a priority orders the moves, and has no part in placement.
 # Slow: CI has no time for more labs that are expected to fail.
 
-# Breaks: none
+# Breaks: E12
 
 from domains import xml
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for

@@ -7,7 +7,7 @@ control: there are twelve stagings.
 # Open: 16 histories are kept, also if more drains are open.
 # Slow: CI has no time for more labs that are expected to fail.
 
-# Breaks: none
+# Breaks: E11
 
 from limits_lab import CONTROL, rack, run, scenario, soon, xml
 

@@ -17,6 +17,9 @@ target_link_libraries(bench-calls gangway_ca jemalloc)
 add_executable(bench-grants EXCLUDE_FROM_ALL limits/grants.cc)
 target_link_libraries(bench-grants gangway_rack memory_ledger jemalloc)
 
+add_executable(bench-resend-count EXCLUDE_FROM_ALL limits/resend_count.cc)
+target_link_libraries(bench-resend-count gangway_dedup gangway_ca jemalloc)
+
 add_executable(bench-own-or-library EXCLUDE_FROM_ALL limits/own_or_library.cc)
 target_link_libraries(bench-own-or-library gangway_base)
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/async.h"
 #include "proto/dedup.pb.h"
 #include "vault/frame.h"
 
@@ -26,11 +27,16 @@ struct CoreTransfer {
 // One host's record of one gang's transfers across the core into one rack.
 class CoreTransferLog {
  public:
+  static constexpr size_t kFramesInReply = 2048;
+
   void add(CoreTransfer core_transfer);
   uint64_t bytes() const { return bytes_; }  // of memory
   proto::CoreTransfers list(const proto::ListCoreTransfers& request) const;
+  // Throws Error::kConflict if the frames were chosen from another record.
+  Task<proto::CoreTransfers> list_part(const proto::ListPart& request) const;
 
  private:
+  uint64_t id_ = random_id();
   std::deque<CoreTransfer> known_;
   uint64_t bytes_ = 0;
 };

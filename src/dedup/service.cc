@@ -66,6 +66,17 @@ void Service::route(net::Router& router) {
                                         co_await held->logs_loaded();
                                         co_return held->store().core_transfers().list(request);
                                       });
+  router.on<proto::ListPart>(Allow::kOwnRack,
+                             [this](auto& request, Call&) -> Task<proto::CoreTransfers> {
+                               const auto held = co_await session(request.gang());
+                               co_return co_await held->store().core_transfers().list_part(request);
+                             });
+  router.on<proto::CountPart>(Allow::kOwnRack, [this](auto& request, Call& call) {
+    const net::ConnectionPtr leader = member_.leader();
+    if (!leader || leader->peer().name != call.caller().name)
+      throw Error(Error::kDenied, "{} is not this host's leader", call.caller().name);
+    return count_part(peers_, request);
+  });
   router.on<proto::CheckStagingRoom>(Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::Done> {
     staging_disk_.check_memory(0);
     co_return proto::Done();
@@ -78,11 +89,9 @@ void Service::route(net::Router& router) {
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::ResendCount> {
         member_.require_leader(call);
         co_await peers_.agree_on(request.view());
-        if (!request.merge_sources())
-          co_return co_await count_resends(peers_, request.resends().gang());
         const auto held = co_await session(request.resends().gang());
-        co_return co_await merge_source_logs(member_, peers_, held->store().core_transfers(),
-                                             request.resends());
+        co_return co_await count_resends(member_, peers_, held->store().core_transfers(),
+                                         request.resends());
       });
 }
 

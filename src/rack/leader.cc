@@ -371,23 +371,14 @@ Task<> Leader::run_move(proto::MoveOrder order) {
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {
-  if (!hosts_complete_ || hosts_changed_)
+  if (!hosts_complete_ || hosts_changed_ || !hosts_.contains(name_))
     throw Error(Error::kConflict, "the rack's hosts are changing");
   proto::CountResendsOnHost question;
   *question.mutable_resends() = request;
   question.set_view(view_.id());
-  proto::ResendCount all;
-  if (!request.sources().empty() && !hosts_.empty()) {
-    const net::ConnectionPtr first = hosts_.begin()->second.connection;
-    question.set_merge_sources(true);
-    all = co_await first->call<proto::ResendCount>(question, kCountTimeout);
-    question.set_merge_sources(false);
-  }
+  const net::ConnectionPtr own = hosts_.at(name_).connection;
+  const auto all = co_await own->call<proto::ResendCount>(question, kCountTimeout);
   if (view_.id() != question.view()) throw Error(Error::kConflict, "the rack's hosts have changed");
-  const auto take = [&](const std::string&, const proto::ResendCount& part) {
-    for (const auto& [cause, pages] : part.resent()) (*all.mutable_resent())[cause] += pages;
-  };
-  co_await ask_each<proto::ResendCount>(connections(), question, kCountTimeout, take);
   co_await uplink_->spend(Uplink::kOut, wire_size(all));
   co_return all;
 }

@@ -397,7 +397,7 @@ def test_no_id_opens_an_image_and_no_leader_reopens_a_drain(lab):
                     peer.call("GetFrame", extent=extent, **ids)
             with denied():
                 peer.call("ReadImage", image=image, pages=1)
-        for method in ("ListCoreTransfers", "ListShards", "Fetch"):
+        for method in ("ListCoreTransfers", "ListPart", "ListShards", "Fetch"):
 
             def is_denied():  # once the holder has heard from the ledger that the drain is over
                 try:

@@ -117,7 +117,6 @@ std::vector<std::string> seeds() {
   proto::PullAck ack;
   ack.set_which(transfer::write_bitmap(ends().all));
   proto::ListCoreTransfers list;
-  list.set_parts(2);
   list.set_cursor(1);
   list.add_only(2);
   return {input_of('o', offer, {}),

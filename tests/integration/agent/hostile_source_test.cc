@@ -48,7 +48,7 @@ TEST_F(HostileSource, CannotMakeTheCountOfResendsTakeMemoryWithoutEnd) {
         for (uint64_t id = first; id < first + 2048; ++id) {
           proto::CoreTransfers::Frame& frame = *reply.add_frames();
           frame.set_id(id);
-          if (request.list().parts() != 0) frame.mutable_fingerprints()->Resize(256, id);
+          if (!request.list().only().empty()) frame.mutable_fingerprints()->Resize(256, id);
           fingerprints += frame.fingerprints_size();
         }
         if (fingerprints < kTooManyNames) reply.set_cursor(first + 2048);

@@ -41,8 +41,8 @@ struct Host {
         [this](auto& list, auto&) -> Task<proto::CoreTransfers> { co_return record.list(list); });
     router.on<proto::ListPart>(net::Allow::kOwnRack,
                                [this](auto& list, auto&) { return record.list_part(list); });
-    router.on<proto::CountPart>(net::Allow::kOwnRack,
-                                [this](auto& part, auto&) { return dedup::count_part(peers, part); });
+    router.on<proto::CountPart>(
+        net::Allow::kOwnRack, [this](auto& part, auto&) { return dedup::count_part(peers, part); });
     network.listen();
   }
 
@@ -72,9 +72,10 @@ Task<> measure(Host& leader, const std::vector<pid_t>& processes) {
     const double all = mean(cpu_seconds), loop = mean(loop_seconds), own = loop_seconds(getpid());
     const Time began = now();
     const proto::ResendCount result = co_await count();
-    fmt::print("{} resent, in {:.2f} s. CPU s of a host: {:.3f}; its loop: {:.3f}; the leader's: {:.3f}\n",
-               result.resent().begin()->second, to_seconds(now() - began), mean(cpu_seconds) - all,
-               mean(loop_seconds) - loop, loop_seconds(getpid()) - own);
+    fmt::print(
+        "{} resent, in {:.2f} s. CPU s of a host: {:.3f}; its loop: {:.3f}; the leader's: {:.3f}\n",
+        result.resent().begin()->second, to_seconds(now() - began), mean(cpu_seconds) - all,
+        mean(loop_seconds) - loop, loop_seconds(getpid()) - own);
   }
 }
 

@@ -67,7 +67,8 @@ Task<proto::CoreTransfers> CoreTransferLog::list_part(const proto::ListPart& req
     std::map<vault::Origin, proto::CoreTransfers::Frame*> by_origin;
     for (const CoreTransfer* frame : frames) {
       proto::CoreTransfers::Frame*& into = by_origin[frame->origin];
-      if (into == nullptr) (into = reply.add_frames())->set_origin(static_cast<uint32_t>(frame->origin));
+      if (into == nullptr)
+        (into = reply.add_frames())->set_origin(static_cast<uint32_t>(frame->origin));
       append_part(*frame->fingerprints, request.part(), request.parts(),
                   *into->mutable_fingerprints());
     }

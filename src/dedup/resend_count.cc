@@ -172,7 +172,8 @@ proto::ResendCount count_repeated(const std::list<Frame>& frames) {
   std::vector<std::pair<page::Fingerprint, vault::Origin>> suspects;
   for (const Frame& frame : frames) {
     for (const page::Fingerprint each : frame.fingerprints()) {
-      if (shared[bit_of(each)]) suspects.emplace_back(each, static_cast<vault::Origin>(frame.origin()));
+      if (shared[bit_of(each)])
+        suspects.emplace_back(each, static_cast<vault::Origin>(frame.origin()));
     }
   }
   std::ranges::sort(suspects);
@@ -190,7 +191,8 @@ Task<proto::ResendCount> count_resends(rack::Member& member, RackPeers& peers,
                                        CoreTransferLog& record, proto::CountResends request) {
   const std::vector<std::string> hosts = peers.names();
   RackRecord known(peers, request.gang());
-  co_await for_each_index(hosts.size(), hosts.size(), [&](size_t i) { return known.read(hosts[i]); });
+  co_await for_each_index(hosts.size(), hosts.size(),
+                          [&](size_t i) { return known.read(hosts[i]); });
   proto::ResendCount all = co_await merge_source_logs(member, known, record, request);
   co_await known.read(peers.own_name());
 

@@ -15,8 +15,8 @@ namespace gangway::dedup {
 // Chunks of local files are in their sources' records too, and are counted apart from pages.
 constexpr vault::Origin kOriginOfChunks{0xff};
 
-// The whole count, for the leader's host. It adds to `record`, which is that host's, what the sources
-// know and no live host of this rack does.
+// The whole count, for the leader's host. It adds to `record`, which is that host's, what the
+// sources know and no live host of this rack does.
 Task<proto::ResendCount> count_resends(rack::Member& member, RackPeers& peers,
                                        CoreTransferLog& record, proto::CountResends request);
 

@@ -33,6 +33,9 @@ else()
   endforeach()
   add_test(NAME Simulator.FullUplink COMMAND gangway-sim --case FullUplink --seeds 12)
   add_test(NAME Simulator.NewLeader COMMAND gangway-sim --case NewLeader --seeds 10)
+  add_test(NAME Simulator.NewLeaderOfAFullRack
+    COMMAND gangway-sim --case NewLeaderOfAFullRack --seeds 4)
+  set_tests_properties(Simulator.NewLeaderOfAFullRack PROPERTIES LABELS long)
   add_test(NAME Simulator.StrandedBytes COMMAND gangway-sim --case StrandedBytes --seeds 40)
   set_tests_properties(Simulator.FullUplink Simulator.NewLeader Simulator.StrandedBytes
     PROPERTIES LABELS long)

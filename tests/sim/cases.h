@@ -35,6 +35,7 @@ void restart_a_destination(uint64_t seed);
 // With only leaders and senders.
 void fill_an_uplink(uint64_t seed);
 void replace_a_leader(uint64_t seed);
+void replace_the_leader_of_a_full_rack(uint64_t seed);
 void strand_bytes_between_leaders(uint64_t seed);
 void mend_a_path_into_a_full_uplink(uint64_t seed);
 

@@ -176,6 +176,7 @@ constexpr Workload kWorkloads[] = {
 constexpr Case kCases[] = {
     {"FullUplink", fill_an_uplink, "an uplink was filled"},
     {"NewLeader", replace_a_leader, "a change of leader was timed"},
+    {"NewLeaderOfAFullRack", replace_the_leader_of_a_full_rack, "a change of leader was timed"},
     {"StrandedBytes", strand_bytes_between_leaders, "bytes were stranded between leaders"},
     {"HangBeforeAPause", hang_before_a_pause, "a source's threads hung just before its pause"},
     {"RefusedCopy", refuse_a_copy, "a drain gave up on a copy that full disks refused"},

@@ -16,7 +16,6 @@ namespace gangway::sim {
 namespace {
 
 constexpr Duration kTimeout = 2s;
-constexpr int kHostsInRack = 4;
 constexpr int kMovesOfHost = 2;
 constexpr int kLanes = 2;
 constexpr int kFramesOnLane = 3;
@@ -24,6 +23,7 @@ constexpr int kFramesOnLane = 3;
 // Rack "a" sends to the others.
 struct Site {
   uint64_t cap = 0;
+  int hosts_in_rack = 4;
   bool moves_rest = false;  // for half of the time, as when they wait for their destinations
   bool moves_outwait_silence = false;
   std::vector<std::string> destinations;
@@ -36,6 +36,11 @@ std::string host_name(const std::string& rack, uint64_t host) {
   return rack + std::to_string(host);
 }
 
+std::string destination_of(const std::string& host, int move) {
+  return site
+      .destinations[(kMovesOfHost * std::stoi(host.substr(1)) + move) % site.destinations.size()];
+}
+
 void be_patient(net::Connection& connection) {
   connection.expect_congestion();
   connection.set_patient(true);
@@ -43,7 +48,7 @@ void be_patient(net::Connection& connection) {
 }
 
 Task<> send_one_move(rack::Member& member, std::string rack) {
-  const std::string host = host_name(rack, world().below(kHostsInRack));
+  const std::string host = host_name(rack, world().below(site.hosts_in_rack));
   std::vector<net::ConnectionPtr> lanes;
   while (lanes.size() < kLanes)
     lanes.push_back(co_await rack::Pacer::dial(member, rack, host, host));
@@ -87,8 +92,7 @@ Task<> run_host(Machine& machine) {
     spawn("sending", [&member, move]() -> Task<> {
       co_await member.changed().until([&] { return member.is_in_drain(); });
       for (;; co_await sleep(200ms))
-        co_await try_await(
-            send_one_move(member, site.destinations[move % site.destinations.size()]));
+        co_await try_await(send_one_move(member, destination_of(member.name(), move)));
     });
   }
   co_await member.run();
@@ -97,7 +101,7 @@ Task<> run_host(Machine& machine) {
 Task<> tell_cap(net::Network& network, std::string rack) {
   proto::SyncRack request;
   request.set_cap_bits_per_second(site.cap);
-  request.set_reserve_bytes_per_second(ledger::reserve_for(kHostsInRack));
+  request.set_reserve_bytes_per_second(ledger::reserve_for(site.hosts_in_rack));
   request.add_senders("a");
   proto::Gang& gang = *request.add_gangs() = site.ledger->gangs["drain"];
   gang.set_id("drain");
@@ -134,12 +138,15 @@ void start(Machine& machine) {
 void build_site(uint64_t seed, uint64_t cap, size_t destinations, bool has_long_paths) {
   world().random.seed(seed);
   site.cap = cap;
-  site.destinations = {"b", "c"};
+  site.destinations = {"b", "c", "d", "e"};
+  site.destinations.resize(std::max<size_t>(destinations, 2));
+  std::vector<std::string> racks = site.destinations;
+  racks.insert(racks.begin(), "a");
   site.destinations.resize(destinations);
   enforce_cap(cap);
   add_machine("control", "");
-  for (const char* rack : {"a", "b", "c"}) {
-    for (int host = 0; host < kHostsInRack; ++host) add_machine(host_name(rack, host), rack);
+  for (const std::string& rack : racks) {
+    for (int host = 0; host < site.hosts_in_rack; ++host) add_machine(host_name(rack, host), rack);
   }
   for (Machine& machine : world().machines) {
     if (has_long_paths) machine.slowness = proto::SLOW_LINK;
@@ -233,13 +240,36 @@ void replace_a_leader(uint64_t seed) {
   note("a change of leader was timed");
 }
 
+// Each of the 32 holders has a limit in the ledger, and the next leader leaves room for them all
+// until they declare. One of them is cut off, and never does.
+void replace_the_leader_of_a_full_rack(uint64_t seed) {
+  const std::string rack = seed % 2 == 0 ? "a" : "b";
+  const bool is_killed = seed / 2 % 2 == 0;
+  site.hosts_in_rack = 32;
+  build_site(seed, 1e9, 4, /*has_long_paths=*/true);
+  world().run_for(2s);
+  const double usual = lost_in(2s) / 2;
+  Machine& leader = leader_of(rack);
+  const int64_t term = site.ledger->leaders[rack].term();
+  is_killed ? kill_and_restart(leader) : void(leader.side = 1);
+  machine_named(leader.name == "a7" ? "a8" : "a7").side = 2;
+  const double cost = lost_in(5s) - 5 * usual;
+  const double room = lost_in(3s) / 3 - usual;  // it is left for 65 s
+  spdlog::info("result: the leader of {} is {}: {:.1f} s lost, and then {:.1f}% of the cap", rack,
+               is_killed ? "killed" : "cut off", cost, 100 * room);
+  require(site.ledger->leaders[rack].term() > term, "the leader was not replaced");
+  require(cost < (is_killed ? 2.5 : 3.5), "a change of leader cost {:.1f} s of the cap", cost);
+  require(room < 0.06, "the new leader leaves {:.1f}% of the cap free", 100 * room);
+  note("a change of leader was timed");
+}
+
 // Only the cap's audit judges this.
 void strand_bytes_between_leaders(uint64_t seed) {
   build_site(seed, 40e6, 1 + seed % 2, /*has_long_paths=*/seed % 4 == 0);
   world().run_for(2s);
   const Time mended = now() + world().between(1s, 25s);
   for (int host = 0; host < 2; ++host) {
-    Machine& stuck = machine_named(host_name("a", world().below(kHostsInRack)));
+    Machine& stuck = machine_named(host_name("a", world().below(site.hosts_in_rack)));
     stuck.link_is_crowded_until = mended;
     if (world().one_in(4)) continue;
     world().after(world().between(300ms, 1s), nullptr, [&stuck] { freeze(stuck, 40s); });

@@ -48,7 +48,8 @@ class CountOfResends : public testing::Test {
     network.router().on<proto::ListPart>(
         net::Allow::kOwnRack, [&](auto& list, auto&) -> Task<proto::CoreTransfers> {
           proto::CoreTransfers reply = co_await host.record.list_part(list);
-          for (const auto& each : reply.frames()) host.fingerprints_sent += each.fingerprints_size();
+          for (const auto& each : reply.frames())
+            host.fingerprints_sent += each.fingerprints_size();
           co_return reply;
         });
     network.router().on<proto::CountPart>(net::Allow::kOwnRack, [&](auto& part, auto&) {

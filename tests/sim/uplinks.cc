@@ -36,11 +36,6 @@ std::string host_name(const std::string& rack, uint64_t host) {
   return rack + std::to_string(host);
 }
 
-std::string destination_of(const std::string& host, int move) {
-  return site
-      .destinations[(kMovesOfHost * std::stoi(host.substr(1)) + move) % site.destinations.size()];
-}
-
 void be_patient(net::Connection& connection) {
   connection.expect_congestion();
   connection.set_patient(true);
@@ -74,6 +69,11 @@ Task<> send_one_move(rack::Member& member, std::string rack) {
     });
   }
   co_await frames.join();
+}
+
+std::string destination_of(const std::string& host, int move) {
+  return site
+      .destinations[(kMovesOfHost * std::stoi(host.substr(1)) + move) % site.destinations.size()];
 }
 
 Task<> run_host(Machine& machine) {

@@ -2,7 +2,7 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/machines/step bench/machines/judge bench/machines/gate bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests tools/flakes tools/shake tools/shaking bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
+SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/machines/step bench/machines/judge bench/machines/gate bench/machines/time-spent bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests tools/flakes tools/shake tools/shaking bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml) $(BUILD)/end-to-end-large.xml
 # The longest test starts first.

@@ -246,6 +246,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [cost-of-protocol-8](cost-of-protocol-8.md) | What the fixes since 0.2.0 cost the main job |
 | [tuning-virsh](tuning-virsh.md) | The best settings for `virsh migrate` |
 | [separate-machines](separate-machines.md) | Domains on separate machines: a source's speed, a full rack, its faults, and twenty domains a host |
+| [two-racks](two-racks.md) | 1,280 domains on 195 machines: where the time goes |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | Timings on the way to 0.3.0 |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | Timings on the way to 0.2.0 |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The figures of release 0.1.0 |

@@ -7,6 +7,8 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | the source of `84bc1e2d` | 3,253 | 1 | 22 |
 | `05f16529` | 3,341 | 4 | 22 |
 | `d3c4cb00` | 3,350 | 1 | 22 |
+| `02add74b` | 3,351 | 0 | 22 |
+| `02add74b`, on the machine that gates `main` | all | 0 | 24 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|

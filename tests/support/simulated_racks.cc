@@ -272,6 +272,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
 
 proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& request) {
   proto::SurveyReply reply;
+  surveys_begun_ += !request.guests().empty() && !request.continued();
   for (const auto& name : request.guests()) {
     const auto samples = samples_of(name);
     proto::GuestSurvey& guest = *reply.add_guests();

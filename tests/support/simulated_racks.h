@@ -103,6 +103,7 @@ class SimulatedRacks {
   size_t passes() const { return passes_; }               // that are running
   size_t moving() const { return moving_; }
   size_t max_moving() const { return max_moving_; }
+  size_t surveys_begun() const { return surveys_begun_; }  // of guests, in all racks
   size_t tallies() const { return tallies_; }
   size_t sources_in_tally() const { return sources_in_tally_; }  // the last one
   size_t unexpected_moves() const { return unexpected_; }  // into a rack that knew of no such gang
@@ -163,7 +164,7 @@ class SimulatedRacks {
   std::map<std::string, Rack> racks_;
   absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
   std::vector<proto::MoveOrder> started_orders_;
-  size_t passes_ = 0;
+  size_t passes_ = 0, surveys_begun_ = 0;
   size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, sources_in_tally_ = 0, unexpected_ = 0;
 };
 

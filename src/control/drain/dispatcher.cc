@@ -143,8 +143,7 @@ bool Dispatcher::is_due(const LeavingGuest& entry, const std::string& host) cons
          now() >= entry.retry.not_before && !awaits_its_last_host(entry) &&
          cluster_.may_move_more(entry.definition.group()) && is_possible(entry, host) &&
          !cluster_.has_yet_to_settle(entry.name, entry.source) &&
-         !cluster_.has_yet_to_settle(entry.name, host) &&
-         (state_.survey.knows(entry.name) || !replanner_.awaits_survey()) &&
+         !cluster_.has_yet_to_settle(entry.name, host) && !replanner_.is_worth_waiting_for(entry) &&
          cluster_.racks.expects(cluster_.records.rack_of(host), state_.id(),
                                 state_.record.cap_bits_per_second());
 }

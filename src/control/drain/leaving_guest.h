@@ -29,8 +29,9 @@ struct LeavingGuest {
   bool is_latecomer = false;  // a domain that others have started during the drain
 
   // From the latest plan.
-  std::string destination;  // empty if it has none
-  Time placed_at;           // since when it has had one
+  std::string destination;          // empty if it has none
+  Time placed_at;                   // since when it has had one
+  bool is_placed_by_guess = false;  // its pages had not been sampled
   double core_bytes = 0;
   bool writes_fast = false;  // so much of `core_bytes` is for pages that it will send again
   double write_bytes_per_second = 0;  // that its rounds put on the core

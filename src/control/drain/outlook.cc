@@ -80,6 +80,7 @@ void Outlook::add_up_the_rest() {
   for (const auto& [name, entry] : state_.guests) {
     if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
       continue;
+    if (entry.awaits_plan()) bytes[records.rack_of(entry.source)].first += entry.bytes_left();
     if (entry.destination.empty()) continue;
     HostLoad::Move move = load_of(state_.cluster, state_.survey, state_.record,
                                   {.source = entry.source,

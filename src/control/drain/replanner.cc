@@ -23,9 +23,23 @@ void Replanner::step(DrainState::Followed followed) {
   const uint64_t news = state_.survey.hosts().news();
   if (std::exchange(news_of_hosts_, news) != news || followed.needs_plan) state_.invalidate_plan();
   if (followed.needs_survey) next_survey_ = now();
+  if (state_.is_taken_up_late) guess_at_unplanned_guests();
   if (state_.record.state() == proto::DrainRecord::RUNNING && knows_enough()) {
     consider_surveying();
     consider_planning();
+  }
+}
+
+// An earlier coordinator's plan is not stored. The forecast and the scheduler need some figures for
+// the moves that it has opened, and for the other guests until they are planned again.
+void Replanner::guess_at_unplanned_guests() {
+  const Records& records = cluster_.records;
+  for (auto& [name, entry] : state_.guests) {
+    if (entry.work > 0 || (entry.stage != Stage::kMoving && !entry.awaits_plan())) continue;
+    const auto content = state_.survey.content(entry.definition);
+    const bool crosses = records.rack_of(entry.source) != records.rack_of(entry.destination);
+    entry.core_bytes = crosses ? content->compressed_bytes() : 0;
+    entry.work = content->host_work(content->compressed_bytes());
   }
 }
 
@@ -51,7 +65,7 @@ void Replanner::note_freed_room() {
 }
 
 void Replanner::consider_surveying() {
-  if (surveying_since_ || now() < next_survey_) return;
+  if (is_surveying_ || now() < next_survey_) return;
   next_survey_ = now() + kSurveyAgain;
   std::vector<std::string> unknown;
   std::vector<std::string> doubtful;  // their pauses may not fit
@@ -66,7 +80,8 @@ void Replanner::consider_surveying() {
     }
   }
   if (unknown.empty() && doubtful.empty()) return;
-  surveying_since_ = now();
+  is_surveying_ = true;
+  survey_began_ = now();
   state_.start_task("surveying", [this, unknown, doubtful] { return survey(unknown, doubtful); });
 }
 
@@ -74,7 +89,7 @@ Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::stri
   if (!unknown.empty()) {
     co_await try_await(state_.survey.take(state_.record, unknown, kPatienceForHashing));
     spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
-                 format_duration(now() - *surveying_since_), state_.id());
+                 format_duration(now() - survey_began_), state_.id());
     state_.invalidate_plan();
   }
   if (!doubtful.empty()) co_await try_await(state_.survey.take_pauses(state_.record, doubtful));
@@ -84,13 +99,19 @@ Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::stri
     const bool fits = state_.survey.why_pause_cannot_fit(name, limit).empty();
     if (fits == entry.pause_unfit_since.has_value()) state_.invalidate_plan();
   }
-  surveying_since_.reset();
+  is_surveying_ = false;
   cluster_.term.wake();
 }
 
-bool Replanner::awaits_survey() const {
-  return surveying_since_ && (now() < *surveying_since_ + kSurveyWait ||
-                              (!has_started() && state_.survey.awaits_hashing()));
+// A drain that is under way plans without it, so that its destinations are asked meanwhile.
+bool Replanner::awaits_first_survey() const {
+  return !has_started() && is_surveying_ &&
+         (now() < survey_began_ + kSurveyWait || state_.survey.awaits_hashing());
+}
+
+bool Replanner::is_worth_waiting_for(const LeavingGuest& entry) const {
+  return entry.is_placed_by_guess && now() < survey_began_ + kSurveyWait &&
+         (is_surveying_ || state_.survey.knows(entry.name));
 }
 
 bool Replanner::is_worth_correcting() const {
@@ -106,7 +127,7 @@ bool Replanner::is_worth_correcting() const {
 void Replanner::consider_planning() {
   if (is_worth_correcting()) state_.invalidate_plan();
   if (state_.plan != PlanState::kStale || state_.count(Stage::kWaiting) == 0) return;
-  if (now() < next_plan_ || (!has_started() && awaits_survey())) return;
+  if (now() < next_plan_ || awaits_first_survey()) return;
   state_.plan = PlanState::kMakingStale;  // until plan() has read the state
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();
@@ -183,6 +204,7 @@ void Replanner::adopt(const Plan& plan) {
       ++planned;
       if (entry.destination.empty()) entry.placed_at = now();
       entry.destination = move.destination();
+      entry.is_placed_by_guess = !state_.survey.knows(entry.name);
       entry.has_pages_there =
           entry.destination == entry.retry.host_to_return_to() ||
           entry.destination ==

@@ -15,11 +15,15 @@ class Replanner {
   void step(DrainState::Followed followed);
   void note_freed_room();
 
-  bool has_started() const { return last_.waiting > 0; }
-  bool awaits_survey() const;
+  // Whether it has been planned, if only by an earlier coordinator.
+  bool has_started() const { return last_.waiting > 0 || state_.is_taken_up_late; }
+  // Whether the guest was placed by a guess, and a better plan is about to come.
+  bool is_worth_waiting_for(const LeavingGuest& entry) const;
 
  private:
+  void guess_at_unplanned_guests();
   bool knows_enough();
+  bool awaits_first_survey() const;
   void consider_surveying();
   Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
   bool is_worth_correcting() const;
@@ -33,7 +37,8 @@ class Replanner {
   ClusterView& cluster_ = state_.cluster;
   const std::function<OtherDrains()> others_;
 
-  std::optional<Time> surveying_since_;
+  bool is_surveying_ = false;
+  Time survey_began_;  // the latest
   bool has_own_lists_ = false;
   Time next_survey_;
   std::map<std::string, Time> next_refresh_;  // by source

@@ -141,10 +141,6 @@ class Step {
         (progress != nullptr && progress->is_silent())) {
       guest.phase = Phase::kSilent;
     }
-    if (entry.work == 0) {  // an earlier coordinator has planned it
-      guest.work = guest.memory;
-      guest.bytes_left = guest.memory * entry.share_left;
-    }
     guest.awaits_destination = entry.stage == Stage::kOrdered || entry.awaits_destination_since;
     if (entry.stage == Stage::kMoving) guest.pace = entry.pace.pace();
   }

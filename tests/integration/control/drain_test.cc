@@ -316,6 +316,25 @@ TEST_F(DrainTest, AShortDrainIntoOneRackDoesNotWaitForHashing) {
   });
 }
 
+TEST_F(DrainTest, ANewCoordinatorForecastsAtOnceAndOrdersWhileHostsStillHash) {
+  test([&]() -> Task<> {
+    api::DrainRequest slow = request("r1");
+    slow.set_cap_bits_per_second(2'000'000);  // so hashing is worth many seconds
+    const api::Drain started = co_await start_held(slow);
+    racks_->surveys_until_hashed = std::numeric_limits<int>::max();
+    const size_t earlier = racks_->surveys_begun();
+    co_await depose();
+    co_await eventually([&] { return racks_->surveys_begun() > earlier; });
+    EXPECT_GT(drain_api().report(started.id()).drain().seconds_left(), 0);
+
+    co_await update_drain(started, api::UpdateDrain::SET_CAP, kDefaultCap);
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(started)).moves().committed(), 12);
+    EXPECT_EQ(racks_->surveys_begun(), earlier + 1) << "the first had been given up";
+    racks_->surveys_until_hashed = 0;
+  });
+}
+
 TEST_F(DrainTest, WaitsForHostsThatAreOnlyAway) {
   test([&]() -> Task<> {
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, true);

@@ -32,3 +32,5 @@ The hashes and the index do not shrink. At first they were put at 128 bytes for 
 
 So the daemon refuses to start with less than 60 MiB and 1/20 of `memory`. Under 1 GiB of `memory` it stays at 80 MiB and 1/32, at which `tests/e2e/test_daemon_memory.py` runs.
 A daemon whose `daemon_memory` was set between the old least value and the new needs a higher one when it is upgraded.
+
+Each further drain used to add its own tables of the running guests. [Now they share them.](resident-index.md)

@@ -166,7 +166,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
       found.set_guest(name);
       described.emplace_back(&local_guest, std::move(found));
     }
-    // An isolated guest lends nothing: see DedupSession::start().
+    // An isolated guest lends nothing: see dedup::ResidentIndex.
     if (wanted.empty() || !local_guest.isolated_tenant().empty()) co_return;
     const std::vector<uint32_t> held = co_await compute().run(
         [&] { return find_held(local_guest, {local_guest, request}, wanted); });

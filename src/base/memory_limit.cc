@@ -63,4 +63,8 @@ uint64_t queue_limit(uint64_t most) {
   return std::min(most, std::max(spare / kShares, kShortestQueue));
 }
 
+bool has_memory_to_spare() {
+  return process_limit == UINT64_MAX || private_memory_bytes() < process_limit / 4 * 3;
+}
+
 }  // namespace gangway

@@ -22,4 +22,7 @@ void limit_queues_by(uint64_t process_bytes);  // at first there is no limit
 // How many bytes a queue may hold just now: `most`, or less while memory is short. Never zero.
 uint64_t queue_limit(uint64_t most = UINT64_MAX);
 
+// Whether a table that the daemon could do without may grow. Any thread.
+bool has_memory_to_spare();
+
 }  // namespace gangway

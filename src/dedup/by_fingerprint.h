@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/workers.h"
 #include "page/digest.h"
 
 namespace gangway::dedup {
@@ -59,6 +60,19 @@ class ByFingerprint {
   void visit_shard(size_t number, const auto& visit) {
     const std::lock_guard lock(locks_[number % kLocks].mutex);
     visit(shards_[number]);
+  }
+
+  // Erases the entries whose values meet the condition, in short jobs on the workers. Loop only.
+  Task<> erase_if(auto condition) {
+    for (size_t number = 0; number < kShards; ++number) {
+      size_t size = 0;
+      visit_shard(number, [&](const Shard& shard) { size = shard.size(); });
+      co_await on_a_worker(size, [&] {
+        visit_shard(number, [&](Shard& shard) {
+          absl::erase_if(shard, [&](const auto& entry) { return condition(entry.second); });
+        });
+      });
+    }
   }
 
  private:

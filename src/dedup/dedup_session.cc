@@ -29,9 +29,23 @@ constexpr ResidentId kEarlierDaemon = std::numeric_limits<ResidentId>::max();
 
 }  // namespace
 
+proto::ShardContents list_some_shards(
+    const proto::ListShards& request,
+    const std::function<void(size_t shard, proto::ShardContents&)>& list) {
+  constexpr int kFingerprintsInReply = 200'000;
+  proto::ShardContents reply;
+  for (const uint32_t shard : request.shards()) {
+    if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
+    if (reply.stored_size() + reply.resident_size() >= kFingerprintsInReply) break;
+    list(shard, reply);
+    reply.set_shards(reply.shards() + 1);
+  }
+  return reply;
+}
+
 DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member,
                            RackPeers& peers, ArrivalsLog& arrivals_log, CacheBudget& cache_budget,
-                           StagingDisk& staging_disk)
+                           StagingDisk& staging_disk, std::shared_ptr<SharedResidents> residents)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),
@@ -39,17 +53,14 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
       arrivals_log_(arrivals_log),
       staging_disk_(staging_disk),
       cache_(std::make_shared<PageCache>(
-          cache_budget, gang_.id(), [this] { return writer()->start_unsynced(vault_, gang_); })) {}
+          cache_budget, gang_.id(), [this] { return writer()->start_unsynced(vault_, gang_); })),
+      residents_(std::move(residents)) {}
 
-Task<> DedupSession::start(Residents residents) {
+Task<> DedupSession::start() {
   if (const auto error = co_await try_await(open_cache()))
     spdlog::warn("opening the page cache: {} (drain={})", error->what(), gang_.id());
   if (gang_.dedup() == proto::Gang::OFF) co_return;
-  // Any host of the rack can test a guess against the index, so an isolated guest lends nothing.
-  for (const auto& memory : residents) {
-    if (memory->isolated_tenant().empty())
-      co_await store_.add_pages_of(memory, fingerprinter("", 0));
-  }
+  co_await residents_->of_host().refresh();
   auto logs = vault_.logs();
   std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });
   if (!logs.empty()) {
@@ -169,7 +180,8 @@ void DedupSession::withdraw(const proto::Gang::Withdrawal& withdrawal) {
 IndexServer& DedupSession::server() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!server_) {
-    server_ = std::make_shared<IndexServer>(peers_, gang_.id());
+    server_ = std::make_shared<IndexServer>(peers_, gang_.id(),
+                                            residents_ ? residents_->of_rack() : nullptr);
     server_->start();
   }
   return *server_;
@@ -230,18 +242,13 @@ const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) c
 }
 
 proto::ShardContents DedupSession::list_shards(const proto::ListShards& request) {
-  constexpr int kFingerprintsInReply = 200'000;
-  proto::ShardContents reply;
-  reply.set_loading(loading_);
   std::vector<bool> covered(kShards);
-  for (const uint32_t shard : request.shards()) {
-    if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
-    if (reply.stored_size() + reply.resident_size() >= kFingerprintsInReply) break;
-    store_.list(shard, reply);
-    if (list_chunks) list_chunks(shard, reply);
+  proto::ShardContents reply = list_some_shards(request, [&](size_t shard, auto& into) {
+    store_.list(shard, into);
+    if (list_chunks) list_chunks(shard, into);
     covered[shard] = true;
-    reply.set_shards(reply.shards() + 1);
-  }
+  });
+  reply.set_loading(loading_);
   for (const page::Fingerprint fingerprint : in_flight_.being_pulled()) {
     if (covered[shard_of(fingerprint)]) reply.add_stored(fingerprint);
   }

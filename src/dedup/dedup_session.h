@@ -3,9 +3,9 @@
 #include "dedup/arrivals_log.h"
 #include "dedup/in_flight_pages.h"
 #include "dedup/index_client.h"
-#include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
 #include "dedup/record_writer.h"
+#include "dedup/shared_residents.h"
 #include "dedup/staging_disk.h"
 #include "page/fingerprint_predictor.h"
 #include "replication/writer.h"
@@ -14,15 +14,21 @@ namespace gangway::dedup {
 
 constexpr size_t kMaxPagesInFetch = 1024;  // an urgent one has a frame at most
 
+// Answers a ListShards with as many of its shards as fit a reply.
+proto::ShardContents list_some_shards(
+    const proto::ListShards& request,
+    const std::function<void(size_t shard, proto::ShardContents&)>& list);
+
 // A destination host's state for one gang: the pages that it has, the pages that it is getting, its
 // log, and its shards of the index. Loop only.
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-               ArrivalsLog& arrivals_log, CacheBudget& cache_budget, StagingDisk& staging_disk);
+               ArrivalsLog& arrivals_log, CacheBudget& cache_budget, StagingDisk& staging_disk,
+               std::shared_ptr<SharedResidents> residents);  // null if the gang shares nothing
   // Lists the pages of the resident guests, and of the page cache and the logs that an earlier
   // daemon left for this gang. Large logs go on loading after it has returned.
-  Task<> start(Residents residents);
+  Task<> start();
   Task<> logs_loaded(Time deadline = Time::max());
   void stop();
   bool stopped() const { return stopped_; }
@@ -96,7 +102,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   bool has_withdrawn_own_move_ = false;
   CondVar loaded_;
   const std::shared_ptr<PageCache> cache_;
-  LocalPageStore store_{cache_.get()};
+  const std::shared_ptr<SharedResidents> residents_;
+  LocalPageStore store_{*cache_, residents_ ? &residents_->of_host() : nullptr};
   page::FingerprintPredictor fingerprint_predictor_;
   IndexClient client_{peers_, gang_.id(),
                       [this](const proto::Claim& claim) { return server().claim(claim, host()); }};

@@ -1,5 +1,7 @@
 #include "dedup/index.h"
 
+#include "base/memory_limit.h"
+
 namespace gangway::dedup {
 
 // Rendezvous hashing with bounded loads.
@@ -23,9 +25,17 @@ std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
 }
 
 std::vector<std::optional<Index::Entry>> Index::claim(
-    std::span<const page::Fingerprint> fingerprints, Host claimant, std::span<const Entry> failed) {
+    std::span<const page::Fingerprint> fingerprints, Host claimant, std::span<const Entry> failed,
+    Index* residents) {
   std::vector<std::optional<Entry>> answers(fingerprints.size());
+  if (residents != nullptr && failed.empty()) {
+    residents->entries_.visit(fingerprints, [&](size_t k, const Table::Shard& shard) {
+      if (const auto known = shard.find(fingerprints[k]); known != shard.end())
+        answers[k] = {.holder = known->second.holder};
+    });
+  }
   entries_.visit(fingerprints, [&](size_t k, Table::Shard& shard) {
+    if (answers[k] && !shard.contains(fingerprints[k])) return;
     Entry& entry = shard[fingerprints[k]];
     if (entry.holder != 0 && (failed.empty() || entry != failed[k])) {
       answers[k] = entry;
@@ -43,6 +53,20 @@ void Index::announce(std::span<const page::Fingerprint> fingerprints, Host holde
     if (entry.holder == 0 && stored) ++arrivals_[shard_of(fingerprints[k])];
     if (entry.holder == 0 || stored) entry.holder = holder;
   });
+}
+
+void Index::announce_in_round(std::span<const page::Fingerprint> fingerprints, Host holder,
+                              uint16_t round) {
+  const bool may_grow = has_memory_to_spare();
+  entries_.visit(fingerprints, [&](size_t k, Table::Shard& shard) {
+    if (!may_grow && !shard.contains(fingerprints[k])) return;
+    Entry& entry = shard[fingerprints[k]];
+    if (entry.holder == 0 || entry.generation != round) entry = {holder, round};
+  });
+}
+
+Task<> Index::drop_rounds_before(uint16_t round) {
+  return entries_.erase_if([round](Entry entry) { return entry.generation != round; });
 }
 
 void Index::drop(size_t shard) {

@@ -28,13 +28,20 @@ class Index {
 
   // Returns for each page the host that has it, or nothing if the claimant must now pull it. The
   // answer can be the claimant itself, for example if it has lost its disk. It should then ask its
-  // mirror. `failed` is empty, or has an entry for each page.
+  // mirror. `failed` is empty, or has an entry for each page. A page that is not listed here is
+  // looked up in `residents`, unless its holder has failed.
   std::vector<std::optional<Entry>> claim(std::span<const page::Fingerprint> fingerprints,
-                                          Host claimant, std::span<const Entry> failed = {});
+                                          Host claimant, std::span<const Entry> failed = {},
+                                          Index* residents = nullptr);
 
   // Adds pages while a shard is being rebuilt. A stored page replaces one that is only in a guest,
   // since the guest may overwrite that.
   void announce(std::span<const page::Fingerprint> fingerprints, Host holder, bool stored);
+  // For the index of the rack's running guests, which takes no claims. Each round of announcements
+  // replaces the last. It takes no new entries while memory is short.
+  void announce_in_round(std::span<const page::Fingerprint> fingerprints, Host holder,
+                         uint16_t round);
+  Task<> drop_rounds_before(uint16_t round);  // loop only
   void drop(size_t shard);
   // At most, for the pages that were claimed or stored. A running guest's are left out.
   uint64_t memory_of_arrivals();

@@ -19,6 +19,16 @@ std::span<const page::Fingerprint> span_of(const google::protobuf::RepeatedField
 
 }  // namespace
 
+IndexServer::IndexServer(RackPeers& peers, const std::string& gang,
+                         std::shared_ptr<IndexServer> residents)
+    : peers_(peers), residents_(std::move(residents)) {
+  subject_.set_gang(gang);
+}
+
+IndexServer::IndexServer(RackPeers& peers, OfResidents residents) : peers_(peers) {
+  subject_.set_residents(residents.key);
+}
+
 void IndexServer::start() {
   spawn("serving the index", [self = shared_from_this()] { return self->follow_views(); });
 }
@@ -29,20 +39,27 @@ void IndexServer::stop() {
   peers_.changed().notify();
 }
 
-Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::string& claimant) {
-  const auto agreed = [&] { return peers_.view().id() == request.view(); };
-  co_await peers_.agree_on(request.view());
-  co_await ready_.until([&] { return ready_view_ == request.view() || !agreed() || stopped_; });
-  const auto check_view = [&] {
-    if (!agreed() || stopped_) throw Error(Error::kConflict, "the rack's hosts have changed");
-  };
-  check_view();
+void IndexServer::check_view(uint64_t view) const {
+  if (peers_.view().id() != view || stopped_)
+    throw Error(Error::kConflict, "the rack's hosts have changed");
+}
 
+Task<> IndexServer::until_ready(uint64_t view) {
+  co_await ready_.until(
+      [&] { return ready_view_ == view || peers_.view().id() != view || stopped_; });
+  check_view(view);
+}
+
+Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::string& claimant) {
+  co_await peers_.agree_on(request.view());
+  co_await until_ready(request.view());
+
+  const std::vector<std::string>& hosts = *hosts_;
   const Index::Host asker = number_of(claimant);
   std::vector<Index::Entry> failed;
   if (request.generations_size() == request.fingerprints_size()) {
     const Index::Host holder =
-        1 + std::ranges::find(hosts_, request.failed_holder()) - hosts_.begin();
+        1 + std::ranges::find(hosts, request.failed_holder()) - hosts.begin();
     for (const uint32_t generation : request.generations())
       failed.push_back({holder, static_cast<uint16_t>(generation)});
   }
@@ -52,16 +69,17 @@ Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::
   }
   std::vector<std::optional<Index::Entry>> entries;
   co_await on_a_worker(request.fingerprints_size(), [&] {
-    entries = index_.claim(span_of(request.fingerprints()), asker, failed);
+    entries = index_.claim(span_of(request.fingerprints()), asker, failed,
+                           residents_ ? &residents_->index_ : nullptr);
   });
-  check_view();  // or the worker may have searched a shard that was dropped meanwhile
+  check_view(request.view());  // or the worker may have searched a shard that was dropped meanwhile
 
   proto::Answers reply;
   reply.mutable_answers()->Reserve(request.fingerprints_size());
-  std::vector<uint32_t> listed_as(hosts_.size() + 1);
+  std::vector<uint32_t> listed_as(hosts.size() + 1);
   for (const std::optional<Index::Entry>& entry : entries) {
     if (entry && listed_as[entry->holder] == 0) {
-      reply.add_holders(hosts_[entry->holder - 1]);
+      reply.add_holders(hosts[entry->holder - 1]);
       listed_as[entry->holder] = reply.holders_size();
     }
     reply.add_answers(entry ? listed_as[entry->holder] << 16 | entry->generation : 0);
@@ -73,7 +91,6 @@ Task<> IndexServer::follow_views() {
   while (!stopped_) {
     const uint64_t view = peers_.view().id();
     const std::vector<uint32_t> shards = shards_to_fill();
-    TaskGroup hosts;
     const auto live = peers_.view().hosts();
     std::erase_if(collected_, [&](uint64_t daemon) {
       return std::ranges::count(live, daemon, &proto::RackView::Host::incarnation) == 0;
@@ -81,8 +98,7 @@ Task<> IndexServer::follow_views() {
     if (filled_shards().empty()) {
       for (const auto& host : live) collected_.insert(host.incarnation());
     }
-    for (const auto& host : live) hosts.start(collect(host, view, shards));
-    const auto error = co_await try_await(hosts.join());
+    const auto error = co_await try_await(fill(view, shards));
     if (!error && view == peers_.view().id()) {
       for (const uint32_t shard : shards) filled_[shard] = true;
       ready_view_ = view;
@@ -99,6 +115,34 @@ Task<> IndexServer::follow_views() {
     }
     ready_.notify();
   }
+}
+
+Task<> IndexServer::fill(uint64_t view, const std::vector<uint32_t>& shards) {
+  TaskGroup hosts;
+  for (const auto& host : peers_.view().hosts()) hosts.start(collect(host, view, shards));
+  co_await hosts.join();
+  if (!residents_ || (shards.empty() && !has_refreshed_residents_)) co_return;
+  // Each host that has answered has joined this gang, and so has looked at its guests anew.
+  if (!has_refreshed_residents_) co_await residents_->refresh(view);
+  has_refreshed_residents_ = true;
+  co_await residents_->until_ready(view);
+}
+
+// Returns once every host has listed its guests' pages after this call. Calls that overlap share a
+// round. Other gangs' claims go on meanwhile.
+Task<> IndexServer::refresh(uint64_t view) {
+  const uint64_t wanted = begun_round_ + 1;
+  const Semaphore::Permit turn = co_await refreshing_.acquire();
+  if (ended_round_ >= wanted) co_return;
+  const bool is_first = ++begun_round_ == 1;
+  if (is_first) start();
+  co_await until_ready(view);
+  if (!is_first) {
+    co_await fill(view, filled_shards());
+    check_view(view);
+    co_await index_.drop_rounds_before(begun_round_);
+  }
+  ended_round_ = begun_round_;
 }
 
 std::vector<uint32_t> IndexServer::shards_to_fill() {
@@ -126,8 +170,7 @@ std::vector<uint32_t> IndexServer::filled_shards() const {
 }
 
 Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
-  proto::ListShards probe;
-  probe.set_gang(gang_);
+  proto::ListShards probe = subject_;
   probe.set_view(view);
   bool loaded = false;
   const auto collect_once_loaded = [&]() -> Task<> {
@@ -146,8 +189,7 @@ Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
 Task<> IndexServer::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
                             Duration delay) {
   const Index::Host holder = number_of(host.name());
-  proto::ListShards request;
-  request.set_gang(gang_);
+  proto::ListShards request = subject_;
   request.set_view(view);
   for (size_t done = 0; done < shards.size();) {
     request.mutable_shards()->Assign(shards.begin() + done, shards.end());
@@ -166,15 +208,18 @@ Task<> IndexServer::announce(std::span<const page::Fingerprint> fingerprints, In
   constexpr size_t kInJob = 2048;
   for (size_t at = 0; at < fingerprints.size(); at += kInJob) {
     const auto some = fingerprints.subspan(at, std::min(kInJob, fingerprints.size() - at));
-    co_await on_a_worker(some.size(), [&] { index_.announce(some, holder, stored); });
+    co_await on_a_worker(some.size(), [&, round = begun_round_] {
+      subject_.has_residents() ? index_.announce_in_round(some, holder, round)
+                               : index_.announce(some, holder, stored);
+    });
   }
 }
 
 Index::Host IndexServer::number_of(const std::string& host) {
-  const auto known = std::ranges::find(hosts_, host);
-  if (known != hosts_.end()) return 1 + known - hosts_.begin();
-  hosts_.push_back(host);
-  return hosts_.size();
+  const auto known = std::ranges::find(*hosts_, host);
+  if (known != hosts_->end()) return 1 + known - hosts_->begin();
+  hosts_->push_back(host);
+  return hosts_->size();
 }
 
 }  // namespace gangway::dedup

@@ -36,15 +36,14 @@ struct LocalPageStore::Reading {
   }
 };
 
-Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory,
-                                    page::Fingerprinter fingerprinter) {
-  co_await in_memory_.add_guest(*memory, add_resident(memory), fingerprinter);
-}
-
 ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) {
   if (!memory) return 0;
   residents_.push_back(std::move(memory));
   return residents_.size();
+}
+
+std::shared_ptr<ResidentMemory> LocalPageStore::memory_of(ResidentId id) const {
+  return ResidentIndex::has_issued(id) ? running_->memory_of(id) : residents_[id - 1];
 }
 
 TenantId LocalPageStore::id_of_tenant(std::string_view tenant) {
@@ -217,7 +216,10 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which,
   for (size_t k = 0; k < which.size(); ++k) {
     const ResidentPage ref = places[k];
     Batch& batch = batches[ref.resident];
-    if (!batch.memory) batch = {residents_[ref.resident - 1], residents_[ref.resident - 1]->pin()};
+    if (!batch.memory) {
+      batch.memory = memory_of(ref.resident);
+      if (batch.memory) batch.pin = batch.memory->pin();
+    }
     if (!batch.pin) continue;
     batch.pages.push_back(ref.page);
     batch.which.push_back(which[k]);
@@ -267,7 +269,7 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex* stored, IndexList
   std::ranges::fill(bytes.span(), 0);
   const auto unpack = [&](vault::Extent frame) {
     return stored != nullptr ? stored->log().unpack(frame, reading.priority)
-                             : page_cache_->unpack(frame, reading.priority);
+                             : page_cache_.unpack(frame, reading.priority);
   };
   const vault::ContentsSource frames =
       cache_.before(unpack, stored != nullptr ? stored->log().id() : 0);

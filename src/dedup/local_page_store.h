@@ -22,10 +22,9 @@ using TenantId = uint32_t;
 // reads them from the page cache, the staged pages or the logs. Loop only.
 class LocalPageStore {
  public:
-  explicit LocalPageStore(PageCache* page_cache = nullptr) : page_cache_(page_cache) {}
+  LocalPageStore(PageCache& page_cache, ResidentIndex* running)  // null if the gang shares nothing
+      : running_(running), page_cache_(page_cache), in_memory_(running) {}
 
-  // Adds the pages of a guest that runs here. Call it before any other method.
-  Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Fingerprinter fingerprinter);
   // Registers memory for note_placed(), and returns its id. The id of null is 0.
   ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
   TenantId id_of_tenant(std::string_view tenant);
@@ -87,6 +86,7 @@ class LocalPageStore {
   using Locations = std::vector<vault::Location>;
 
   std::optional<LogIndex::Entry> own_entry(page::Fingerprint fingerprint) const;
+  std::shared_ptr<ResidentMemory> memory_of(ResidentId id) const;  // null if it is gone
   Own* find_own(page::Fingerprint fingerprint);
   std::pair<LogIndex*, vault::Location> find_in_logs(page::Fingerprint fingerprint,
                                                      vault::Location cached);
@@ -96,7 +96,8 @@ class LocalPageStore {
   Task<> read_stored(Reading& reading, LogIndex* stored, IndexList which, Locations locations);
 
   Residents residents_;
-  PageCache* const page_cache_;
+  ResidentIndex* const running_;
+  PageCache& page_cache_;
   MemoryIndex in_memory_;  // but for the pages that came with the own log
   std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots

@@ -4,34 +4,6 @@
 
 namespace gangway::dedup {
 
-// Nobody waits for the table yet, so threads of any priority may fill it.
-Task<> MemoryIndex::add_guest(ResidentMemory& memory, ResidentId resident,
-                              const page::Fingerprinter& fingerprinter) {
-  constexpr size_t kPagesInBatch = 4096;
-  constexpr size_t kLeastSlice = 16 * kPagesInBatch;
-  constexpr size_t kMostSlices = 256;
-  is_empty_ = false;
-  co_await memory.visit_hashes([&](const page::DigestTable& table, const page::PageSet& stale) {
-    const auto add_slice = [&](size_t begin, size_t end) {
-      for (PageNumber page = table.next_nonzero(begin, end); page < end;) {
-        std::vector<page::Fingerprint> fingerprints;
-        std::vector<PageNumber> pages;
-        for (; page < end && pages.size() < kPagesInBatch;
-             page = table.next_nonzero(page + 1, end)) {
-          if (table.digest(page).is_zero() || stale[page]) continue;
-          fingerprints.push_back(fingerprinter(table.digest(page)));
-          pages.push_back(page);
-        }
-        table_.visit(fingerprints, [&](size_t k, Table::Shard& shard) {
-          shard[fingerprints[k]].in_guest = {resident, pages[k]};
-        });
-      }
-    };
-    return compute().for_slices(table.size(), std::max(kLeastSlice, table.size() / kMostSlices),
-                                add_slice);
-  });
-}
-
 Task<> MemoryIndex::add(ResidentId resident, std::vector<Arrival> arrivals) {
   if (withdrawn_.contains(resident)) co_return;
   std::vector<page::Fingerprint> fingerprints;
@@ -65,8 +37,14 @@ Task<> MemoryIndex::forget(Fingerprints fingerprints, std::span<const Entry> wro
     if (known->second.in_guest == wrong[k].in_guest) known->second.in_guest = {};
     if (known->second.cached == wrong[k].cached) known->second.cached = {};
   };
-  if (!wrong.empty())
-    co_await on_a_worker(wrong.size(), [&] { table_.visit(fingerprints, forget_one); });
+  if (wrong.empty()) co_return;
+  co_await on_a_worker(wrong.size(), [&] {
+    table_.visit(fingerprints, forget_one);
+    if (!has_residents()) return;
+    std::vector<ResidentPage> places;
+    for (const Entry& each : wrong) places.push_back(each.in_guest);
+    residents_->forget(fingerprints, places);
+  });
 }
 
 void MemoryIndex::copy_entries(Fingerprints fingerprints, std::span<Entry> into) {
@@ -74,11 +52,14 @@ void MemoryIndex::copy_entries(Fingerprints fingerprints, std::span<Entry> into)
     if (const auto known = shard.find(fingerprints[k]); known != shard.end())
       into[k] = known->second;
   });
+  // A page that a running guest has kept so far is likelier to last than one that has just come.
+  if (has_residents())
+    residents_->find(fingerprints, [&](size_t k, ResidentPage place) { into[k].in_guest = place; });
 }
 
 Task<std::vector<MemoryIndex::Entry>> MemoryIndex::find(Fingerprints fingerprints) {
   std::vector<Entry> entries(fingerprints.size());
-  if (is_empty_) co_return entries;
+  if (is_empty()) co_return entries;
   co_await on_a_worker(entries.size(), [&] { copy_entries(fingerprints, entries); });
   if (withdrawn_.empty()) co_return entries;
   for (Entry& entry : entries) entry = without_withdrawn(entry);
@@ -87,7 +68,7 @@ Task<std::vector<MemoryIndex::Entry>> MemoryIndex::find(Fingerprints fingerprint
 
 MemoryIndex::Entry MemoryIndex::find_one(page::Fingerprint fingerprint) {
   Entry entry;
-  if (!is_empty_) copy_entries({&fingerprint, 1}, {&entry, 1});
+  if (!is_empty()) copy_entries({&fingerprint, 1}, {&entry, 1});
   return without_withdrawn(entry);
 }
 

@@ -2,24 +2,15 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "dedup/by_fingerprint.h"
-#include "dedup/resident_memory.h"
+#include "dedup/resident_index.h"
 #include "proto/dedup.pb.h"
 #include "vault/log.h"
 
 namespace gangway::dedup {
 
-struct ResidentPage {
-  ResidentId resident = 0;
-  PageNumber page = 0;
-
-  explicit operator bool() const { return resident != 0; }
-  bool operator==(const ResidentPage&) const = default;
-};
-
 // Says where in this host's memory each page of one gang may be: in a guest, or in the page cache.
-// Its table has an entry for each distinct page of the host, so the workers do the searching. Loop
-// only.
+// Its own table has the pages that came with the gang, and it looks the others up in a
+// ResidentIndex. Both are large, so the workers do the searching. Loop only.
 class MemoryIndex {
  public:
   struct Entry {
@@ -35,9 +26,8 @@ class MemoryIndex {
     std::optional<vault::Extent> cached;  // if they are a frame of the page cache
   };
 
-  // Adds the pages of a guest that runs here. Call it before any other method.
-  Task<> add_guest(ResidentMemory& memory, ResidentId resident,
-                   const page::Fingerprinter& fingerprinter);
+  explicit MemoryIndex(ResidentIndex* residents = nullptr) : residents_(residents) {}
+
   // Adds pages that have come for that guest.
   Task<> add(ResidentId resident, std::vector<Arrival> arrivals);
   // From now on it names none of the pages that were added for that guest, or will be.
@@ -47,14 +37,17 @@ class MemoryIndex {
 
   Task<std::vector<Entry>> find(Fingerprints fingerprints);
   Entry find_one(page::Fingerprint fingerprint);
-  void list(size_t shard, proto::ShardContents& into);
+  void list(size_t shard, proto::ShardContents& into);  // but for those of the ResidentIndex
 
  private:
   using Table = ByFingerprint<Entry>;
 
+  bool has_residents() const { return residents_ != nullptr && !residents_->is_empty(); }
+  bool is_empty() const { return is_empty_ && !has_residents(); }
   void copy_entries(Fingerprints fingerprints, std::span<Entry> into);
   Entry without_withdrawn(Entry entry) const;
 
+  ResidentIndex* const residents_;
   Table table_;
   bool is_empty_ = true;
   absl::flat_hash_map<uint64_t, ResidentId> resident_of_cached_;  // by the bits of a frame's extent

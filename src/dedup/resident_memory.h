@@ -25,6 +25,15 @@ class ResidentMemory {
 };
 
 using Residents = std::vector<std::shared_ptr<ResidentMemory>>;
-using ResidentId = uint32_t;  // from 1; 0 is nobody
+using ListResidents = std::function<Residents()>;  // the guests that run on this host
+using ResidentId = uint32_t;                       // from 1; 0 is nobody
+
+struct ResidentPage {
+  ResidentId resident = 0;
+  PageNumber page = 0;
+
+  explicit operator bool() const { return resident != 0; }
+  bool operator==(const ResidentPage&) const = default;
+};
 
 }  // namespace gangway::dedup

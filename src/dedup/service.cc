@@ -37,6 +37,7 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
                     {[this] { return staged_memory(); }, [this] { return sweep_one(); }}) {
   route(member.network().router());
   spawn("following gangs", follow_gangs());
+  spawn("following the ledger's gangs", follow_ledger());
   spawn("tending staged pages", tend_staged_pages());
 }
 
@@ -47,11 +48,7 @@ void Service::route(net::Router& router) {
                             co_return co_await held->server().claim(request, call.caller().name);
                           });
   router.on<proto::ListShards>(Allow::kOwnRack,
-                               [this](auto& request, Call&) -> Task<proto::ShardContents> {
-                                 const auto held = co_await session(request.gang());
-                                 co_await peers_.agree_on(request.view());
-                                 co_return held->list_shards(request);
-                               });
+                               [this](auto& request, Call&) { return list_shards(request); });
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await session(request.gang());
@@ -102,11 +99,12 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang, std::stri
   if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
-      const auto entry = at->second = std::make_shared<Entry>(std::make_shared<DedupSession>(
-          terms, vault_, member_, peers_, arrivals_log_, cache_budget_, staging_disk_));
+      const auto entry = at->second = std::make_shared<Entry>(
+          std::make_shared<DedupSession>(terms, vault_, member_, peers_, arrivals_log_,
+                                         cache_budget_, staging_disk_, residents_for(terms)));
       follow_withdrawals(*entry->session);
       spawn("joining a gang", [this, entry]() -> Task<> {
-        const auto error = co_await try_await(entry->session->start(residents_()));
+        const auto error = co_await try_await(entry->session->start());
         entry->started = true;
         started_.notify();
         if (error) throw Error(*error);
@@ -119,6 +117,32 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang, std::stri
   if (const auto access = member_.permissions().last(gang))
     entry->session->note_terms(access->gang());
   co_return entry->session;
+}
+
+std::shared_ptr<SharedResidents> Service::residents_for(const proto::Gang& gang) {
+  if (gang.dedup() == proto::Gang::OFF) return nullptr;
+  std::erase_if(shared_, [](const auto& each) { return each.second.expired(); });
+  std::weak_ptr<SharedResidents>& known = shared_[SharedResidents::key_of(gang)];
+  std::shared_ptr<SharedResidents> residents = known.lock();
+  if (!residents) known = residents = std::make_shared<SharedResidents>(gang, peers_, residents_);
+  return residents;
+}
+
+Task<proto::ShardContents> Service::list_shards(const proto::ListShards& request) {
+  if (!request.has_residents()) {
+    const auto held = co_await session(request.gang());
+    co_await peers_.agree_on(request.view());
+    co_return held->list_shards(request);
+  }
+  co_await peers_.agree_on(request.view());
+  const auto known = shared_.find(request.residents());
+  const auto residents = known != shared_.end() ? known->second.lock() : nullptr;
+  const bool is_filled = residents && residents->of_host().is_filled();
+  proto::ShardContents reply = list_some_shards(request, [&](size_t shard, auto& into) {
+    if (is_filled) residents->of_host().list(shard, into);
+  });
+  reply.set_loading(!is_filled);
+  co_return reply;
 }
 
 // A page is served only under its own tenant's fingerprints, so the seed says whose pages are asked
@@ -260,15 +284,31 @@ void Service::follow_left_caches() {
   }
 }
 
+void Service::end_sessions(const std::function<bool(const std::string& gang)>& is_over) {
+  std::erase_if(entries_, [&](const auto& entry) {
+    if (!is_over(entry.first)) return false;
+    entry.second->session->stop();
+    return true;
+  });
+}
+
+// A daemon that is over its memory follows no leader, and so gets no new view. It must still free
+// the memory of the gangs that end, or it could never return to its rack.
+Task<> Service::follow_ledger() {
+  ledger::Permissions& permissions = member_.permissions();
+  for (;;) {
+    co_await permissions.changed().wait();
+    if (!member_.leader()) end_sessions([&](const auto& gang) { return !permissions.last(gang); });
+  }
+}
+
 Task<> Service::follow_gangs() {
   for (;;) {
     co_await member_.changed().wait();
     const proto::RackView& view = member_.view();
     if (view.cap_bits_per_second() == 0) continue;
-    std::erase_if(entries_, [&](const auto& entry) {
-      const bool open = std::ranges::count(view.gangs(), entry.first, &proto::Gang::id) != 0;
-      if (!open) entry.second->session->stop();
-      return !open;
+    end_sessions([&](const auto& gang) {
+      return std::ranges::count(view.gangs(), gang, &proto::Gang::id) == 0;
     });
     for (const auto& [gang, entry] : entries_) follow_withdrawals(*entry->session);
     follow_left_caches();

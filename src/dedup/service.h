@@ -8,8 +8,6 @@ namespace gangway::dedup {
 // calls of proto/dedup.proto. It lives as long as the loop runs. Loop only.
 class Service {
  public:
-  using ListResidents = std::function<Residents()>;
-
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
           ListResidents residents, CacheBudget& cache_budget, StagingLimits limits = {});
 
@@ -32,10 +30,14 @@ class Service {
   };
 
   void route(net::Router& router);
+  std::shared_ptr<SharedResidents> residents_for(const proto::Gang& gang);
+  Task<proto::ShardContents> list_shards(const proto::ListShards& request);
   Task<> require_permitted(const proto::Fetch& request, const std::string& caller);
   void follow_withdrawals(DedupSession& session) const;
   void follow_left_caches();
+  void end_sessions(const std::function<bool(const std::string& gang)>& is_over);
   Task<> follow_gangs();
+  Task<> follow_ledger();
   Task<> tend_staged_pages();
   uint64_t staged_memory() const;
   Task<bool> sweep_one();
@@ -49,6 +51,7 @@ class Service {
   CacheBudget& cache_budget_;
   StagingDisk staging_disk_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
+  std::map<uint64_t, std::weak_ptr<SharedResidents>> shared_;  // by key
   CondVar started_;
 };
 

@@ -192,8 +192,9 @@ class Trial {
     drain.set_coordinator_term(cluster_.term.number());
     const std::string id = drain.gang().id();
     co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-      if (cluster_.ledger.drains.find(id) == nullptr)
-        cluster_.ledger.drains.put(transaction, id, 0, drain);
+      if (cluster_.ledger.drains.find(id) != nullptr) return {};
+      share_fingerprints_with_open_gangs(cluster_.records, *drain.mutable_gang());
+      cluster_.ledger.drains.put(transaction, id, 0, drain);
       return {};
     });
     co_return id;

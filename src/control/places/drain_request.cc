@@ -137,6 +137,22 @@ void check_may_open_another(const Records& records) {
               kMaxOpen);
 }
 
+void share_fingerprints_with_open_gangs(const Records& records, proto::Gang& gang) {
+  const proto::Gang* model = nullptr;
+  const auto rank = [](const proto::Gang& each) {
+    return std::pair(each.fingerprint_bytes(), each.secret());
+  };
+  for (const Names* ids : {&records.open_drains(), &records.open_stagings()}) {
+    for (const std::string& id : *ids) {
+      const proto::Gang& open = records.ledger.drains.find(id)->gang();
+      if (model == nullptr || rank(open) > rank(*model)) model = &open;
+    }
+  }
+  if (model == nullptr) return;
+  gang.set_secret(model->secret());
+  gang.set_fingerprint_bytes(std::max(gang.fingerprint_bytes(), model->fingerprint_bytes()));
+}
+
 void resolve_deadline(api::DrainRequest& request) {
   if (request.deadline_unix_ms() == 0) return;
   if (request.deadline_unix_ms() <= unix_ms())

@@ -36,6 +36,9 @@ void require_open_drains_of(const Records& records, const std::string& place);
 
 // Throws Error::kConflict if too many drains and stagings are open.
 void check_may_open_another(const Records& records);
+// Gives a gang that is about to open the fingerprints of those that are open, or longer ones if it
+// needs them. A host has a table of its guests' pages for each kind of fingerprint that is in use.
+void share_fingerprints_with_open_gangs(const Records& records, proto::Gang& gang);
 
 // Sets `deadline_seconds` to what is left until `deadline_unix_ms`, if the request has that.
 void resolve_deadline(api::DrainRequest& request);

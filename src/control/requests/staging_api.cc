@@ -128,6 +128,7 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
     const bool is_new = record.coordinator_term() == 0;
     if (is_new) {
       check_may_open_another(records_);
+      share_fingerprints_with_open_gangs(records_, *record.mutable_gang());
       record.set_started_by(actor);
       record.set_started_unix_ms(unix_ms());
       record.set_started_after(ledger.cache.revision());

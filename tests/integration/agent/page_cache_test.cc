@@ -185,7 +185,9 @@ class PageCacheTest : public testing::TestWithParam<uint64_t> {
     budget.holder = host.budget.holder;
     return std::make_shared<dedup::DedupSession>(
         gang_, forever<vault::Vault>(members_.scratch / "next"), host.member, present->peers(),
-        present->arrivals_log(), budget, host.dedup.staging_disk());
+        present->arrivals_log(), budget, host.dedup.staging_disk(),
+        std::make_shared<dedup::SharedResidents>(gang_, present->peers(),
+                                                 [] { return dedup::Residents(); }));
   }
   static size_t pages_found(dedup::DedupSession& session, const std::string& content) {
     const page::Fingerprinter fingerprinter = session.fingerprinter("", 0);
@@ -412,7 +414,7 @@ TEST_P(PageCacheTest, TheNextDaemonFindsWhatHadNotSpilled) {
     run_until([&] { return cache.has_spilled_all(); });
   }
   const auto next = next_session_of("b1");
-  result_of(next->start({}));
+  result_of(next->start());
   for (const std::string& content : {kContent, patched(1)})
     EXPECT_EQ(pages_found(*next, content), GetParam() < kContent.size() ? 0 : kPages);
 }
@@ -423,7 +425,7 @@ TEST_P(PageCacheTest, TheNextDaemonBelievesNoTornPage) {
   const auto& files = static_cast<OneCachesFiles*>(hosts_.at("b1").budget.holder)->files;
   files.pages->write_at(1000, as_bytes("torn"));
   const auto next = next_session_of("b1");
-  result_of(next->start({}));
+  result_of(next->start());
   EXPECT_LT(pages_found(*next, kContent), kPages);
   EXPECT_GE(pages_found(*next, kContent), kPages - vault::kMaxPagesInFrame);
 }
@@ -437,7 +439,7 @@ TEST_P(PageCacheTest, TheNextDaemonSuppliesNoPageOfAWithdrawnMove) {
   for (const bool is_told_first : {false, true}) {
     const auto next = next_session_of("b1");
     if (is_told_first) next->withdraw(withdrawal);
-    result_of(next->start({}));
+    result_of(next->start());
     EXPECT_EQ(pages_found(*next, kContent), is_told_first ? 0 : kPages);
     next->withdraw(withdrawal);
     EXPECT_EQ(pages_found(*next, kContent), 0);

@@ -1,6 +1,7 @@
 #include "api/history.h"
 
 #include <algorithm>
+#include <set>
 
 namespace gangway::api {
 namespace {
@@ -23,20 +24,32 @@ UplinkHistory::Series& series_for(UplinkHistory& history, const std::string& rac
 
 }  // namespace
 
-void History::record(const Drain& drain) {
-  auto entry = std::ranges::find(entries_, drain.id(), &Entry::drain);
-  if (entry == entries_.end()) {
-    if (entries_.size() == kMaxDrains) entries_.pop_front();
-    entry = entries_.insert(entries_.end(), {drain.id()});
+void History::record(const DrainList& all) {
+  std::set<std::string> open;
+  for (const Drain& drain : all.drains()) {
+    if (drain.state() == proto::DrainRecord::FINISHED) continue;
+    open.insert(drain.id());
+    add_point(drain);
   }
-  if (entry->kind != drain.kind()) *entry = {.drain = drain.id(), .kind = drain.kind()};
-  if (drain.elapsed_seconds() < entry->last_seconds + entry->step_seconds) return;
-  entry->last_seconds = drain.elapsed_seconds();
+  // A store that is restored from a backup may have a finished drain open again.
+  std::erase_if(finished_, [&](const std::string& id) { return open.contains(id); });
+  for (const auto& [id, entry] : entries_) {
+    if (!open.contains(id) && std::ranges::count(finished_, id) == 0) finished_.push_back(id);
+  }
+  for (; finished_.size() > kFinishedDrainsKept; finished_.pop_front())
+    entries_.erase(finished_.front());
+}
+
+void History::add_point(const Drain& drain) {
+  Entry& entry = entries_[drain.id()];
+  if (entry.kind != drain.kind()) entry = {.kind = drain.kind()};
+  if (drain.elapsed_seconds() < entry.last_seconds + entry.step_seconds) return;
+  entry.last_seconds = drain.elapsed_seconds();
 
   for (const Uplink& uplink : drain.uplinks()) {
-    UplinkHistory::Series& series = series_for(entry->history, uplink.rack());
+    UplinkHistory::Series& series = series_for(entry.history, uplink.rack());
     if (series.seconds_size() == kMaxPoints) {
-      entry->step_seconds = 2 * (drain.elapsed_seconds() - series.seconds(0)) / kMaxPoints;
+      entry.step_seconds = 2 * (drain.elapsed_seconds() - series.seconds(0)) / kMaxPoints;
       average_pairs(*series.mutable_seconds());
       average_pairs(*series.mutable_out_bits_per_second());
       average_pairs(*series.mutable_in_bits_per_second());
@@ -52,8 +65,8 @@ void History::record(const Drain& drain) {
 }
 
 UplinkHistory History::of(const std::string& drain) const {
-  const auto entry = std::ranges::find(entries_, drain, &Entry::drain);
-  return entry != entries_.end() ? entry->history : UplinkHistory();
+  const auto entry = entries_.find(drain);
+  return entry != entries_.end() ? entry->second.history : UplinkHistory();
 }
 
 }  // namespace gangway::api

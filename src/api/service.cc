@@ -83,11 +83,7 @@ Service::Service(control::Coordinator& coordinator, ledger::Ledger& ledger,
 Task<> Service::keep_history() {
   for (;;) {
     co_await sleep(1s);
-    if (!coordinator_.leading()) continue;
-    const DrainList list = drains_.list_drains();
-    for (const Drain& drain : list.drains()) {
-      if (drain.state() != proto::DrainRecord::FINISHED) history_.record(drain);
-    }
+    if (coordinator_.leading()) history_.record(drains_.list_drains());
   }
 }
 

@@ -4,10 +4,7 @@ seconds. Its history, from which the web page draws the uplinks, has at most one
 control: there are twelve stagings.
 """
 
-# Open: 16 histories are kept, also if more drains are open.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E11
+# Slow: it takes half a minute, and a unit test of the history covers the cause.
 
 from limits_lab import CONTROL, rack, run, scenario, soon, xml
 

@@ -29,6 +29,40 @@ std::optional<Json> match(std::string_view pattern, const Request& request) {
   return values;
 }
 
+// Refuses a body that is too deep or has too many entries, at a fraction of the cost of parsing it.
+void check_shape(std::string_view json) {
+  constexpr size_t kMaxDepth = 32;
+  std::string open;  // brackets
+  size_t entries = 0;
+  for (size_t i = 0; i < json.size(); ++i) {
+    const char each = json[i];
+    if (each == '"') {
+      for (++i; i < json.size() && json[i] != '"'; ++i) i += json[i] == '\\';
+    } else if (each == '[' || each == '{') {
+      open += each;
+    } else if ((each == ']' || each == '}') && !open.empty()) {
+      open.pop_back();
+    }
+    entries += each == '[' || (each == ',' && open.ends_with('['));
+    if (open.size() > kMaxDepth)
+      throw Error(Error::kInvalid, "the request is nested over {} levels deep", kMaxDepth);
+    if (entries > Routes::kMaxListEntries) {
+      throw Error(Error::kInvalid, "the request's lists have over {} entries; send it in parts",
+                  Routes::kMaxListEntries);
+    }
+  }
+}
+
+Task<> read_body(std::string_view body, google::protobuf::Message& message) {
+  constexpr size_t kMostReadOnLoop = 16 * kKiB;  // so ordinary requests keep their order
+  const auto read = [&] {
+    check_shape(body);
+    parse_json(body, message, UnknownFields::kRefuse);
+  };
+  if (body.size() <= kMostReadOnLoop) co_return read();
+  co_await blocking().run(read);
+}
+
 }  // namespace
 
 void Routes::add(std::string pattern, Server::Handler handler) {
@@ -48,9 +82,9 @@ Task<Response> Routes::answer(const Request& request) const {
               request.method, request.path());
 }
 
-void Routes::fill(google::protobuf::Message& message, std::string_view pattern,
-                  const Request& request) {
-  if (!request.body.empty()) parse_json(request.body, message, UnknownFields::kRefuse);
+Task<> Routes::fill(google::protobuf::Message& message, std::string_view pattern,
+                    const Request& request) {
+  if (!request.body.empty()) co_await read_body(request.body, message);
 
   Json fields = *match(pattern, request);
   if (request.target.size() > request.path().size()) {

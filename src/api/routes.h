@@ -21,7 +21,7 @@ class Routes {
   void add(std::string pattern, Handler handler) {
     add(pattern, [pattern, handler](const Request& request) -> Task<Response> {
       In in;
-      fill(in, pattern, request);
+      co_await fill(in, pattern, request);
       const Out out = co_await handler(std::move(in), request);
       // A fleet's list would hold up the loop for long enough to end the coordinator's term.
       const auto print = [&] { return print_message(out) + "\n"; };
@@ -31,9 +31,13 @@ class Routes {
 
   Task<Response> answer(const Request& request) const;  // throws Error::kNotFound if none matches
 
+  // A handler works through a request's lists on the loop, which must also renew the coordinator's
+  // term. This many entries take it about a tenth of a second.
+  static constexpr size_t kMaxListEntries = 50'000;  // of all its lists together
+
   // Throws Error::kInvalid.
-  static void fill(google::protobuf::Message& message, std::string_view pattern,
-                   const Request& request);
+  static Task<> fill(google::protobuf::Message& message, std::string_view pattern,
+                     const Request& request);
 
  private:
   std::vector<std::pair<std::string, Server::Handler>> routes_;

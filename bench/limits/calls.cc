@@ -46,6 +46,7 @@ Task<> measure(net::Network& network, pid_t server) {
   co_await time(100'000, 16, 0);
   co_await time(20'000, 16, 64 * kKiB);
   co_await time(3'000, 32, kMiB);
+  co_await time(20'000, 1, 0);  // on a socket that has been with a worker
   kill(server, SIGKILL);
 }
 

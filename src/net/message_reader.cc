@@ -21,12 +21,16 @@ Task<Message> MessageReader::read(std::function<void(size_t)> on_size) {
       on_size(held_bytes_ = size());
       stream_.expect(size());
     }
+    if (part_ == Part::kSizes) stream_.take_back_if_quiet();
     co_await stream_.read_until([this](TlsSocket& socket) { return advance(socket); });
     if (std::exchange(is_pinged_, false)) writer_.signal(kPong);
   }
   Arrived first = std::move(arrived_.front());
   arrived_.pop_front();
-  if (first.unannounced_size) on_size(*first.unannounced_size);
+  if (first.unannounced_size) {
+    on_size(*first.unannounced_size);
+    stream_.expect(*first.unannounced_size);  // more like it may follow
+  }
   co_return std::move(first.message);
 }
 

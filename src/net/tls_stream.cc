@@ -9,13 +9,25 @@ namespace {
 constexpr size_t kSlice = 256 * kKiB;
 constexpr size_t kMaxShortSend = 48 * kKiB;  // a large offer fits
 constexpr size_t kMaxTurn = 512 * kKiB;      // that one busy peer may keep the loop for
+// Frames at 100 MB/s and more follow each other sooner. For slower ones a change of thread is
+// cheap.
+constexpr Duration kQuietAfter = 10ms;
 
 }  // namespace
 
 void TlsStream::expect(size_t bytes) {
-  if (worker_ != nullptr || closed_) return;
-  worker_ = Worker::for_transfer_of(bytes);
-  if (worker_ != nullptr) socket_->move_to(worker_->context());
+  if (closed_ || (usual_worker_ != nullptr && bytes <= kMaxShortSend)) return;
+  if (usual_worker_ == nullptr) usual_worker_ = Worker::for_transfer_of(bytes);
+  if (usual_worker_ == nullptr) return;
+  last_large_ = now();
+  if (std::exchange(worker_, usual_worker_) == nullptr) socket_->move_to(worker_->context());
+}
+
+void TlsStream::take_back_if_quiet() {
+  if (worker_ == nullptr || closed_ || is_sending_ || *posted_ > 0) return;
+  if (now() < last_large_ + kQuietAfter) return;
+  worker_ = nullptr;
+  socket_->move_to(loop());
 }
 
 // Calls `step` on the socket's thread until it returns true. The other direction may take the
@@ -87,7 +99,12 @@ void TlsStream::send_if_idle(Bytes few) {
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the reader finds out too
     }
   };
-  worker_ != nullptr ? socket_->post_to(*worker_, send) : send();
+  if (worker_ == nullptr) return send();
+  ++*posted_;
+  socket_->post_to(*worker_, [send, posted = posted_] {
+    send();
+    --*posted;
+  });
 }
 
 // A pacer releases its grants as this returns, so the worker must send nothing after that.

@@ -7,8 +7,9 @@ namespace gangway::net {
 
 // A TlsSocket as the loop uses it. One reader and one sender at a time; loop only.
 //
-// With its first large read or write, the socket goes to a Worker for good. Otherwise encryption
-// and the kernel's copying would use up the loop.
+// For a large read or write, the socket goes to a Worker. Otherwise encryption and the kernel's
+// copying would use up the loop. It comes back when only small messages follow, since each of those
+// would wake two threads (journal/wide-racks.md).
 class TlsStream {
  public:
   using Side = TlsSocket::Side;
@@ -31,13 +32,18 @@ class TlsStream {
   void close();
 
   void expect(size_t bytes);  // in one message, which may be worth a worker
+  void take_back_if_quiet();  // for the reader, between two messages
   bool has_worker() const { return worker_ != nullptr; }  // a step may ask too
 
  private:
   Task<> repeat(std::function<bool()> step, TlsSocket::Readiness readiness, bool is_short = false);
 
   const std::shared_ptr<TlsSocket> socket_;
-  Worker* worker_ = nullptr;
+  Worker* worker_ = nullptr;        // while that has the socket
+  Worker* usual_worker_ = nullptr;  // always the same, so that lanes stay spread over the workers
+  Time last_large_{};
+  // The jobs of send_if_idle() that the worker has yet to run.
+  const std::shared_ptr<std::atomic<int>> posted_ = std::make_shared<std::atomic<int>>();
   uint64_t read_before_turn_ = 0;
   bool is_sending_ = false;
   bool closed_ = false;

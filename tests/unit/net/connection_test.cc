@@ -163,6 +163,19 @@ TEST_F(Connections, SendAShortMessageWithoutTheirWorker) {
   EXPECT_EQ(answer, kPong);
 }
 
+TEST_F(Connections, NeedNoWorkerOnceOnlySmallMessagesCome) {
+  const ConnectionPtr connection = dial(client_);
+  for (int round = 0; round < 3; ++round) {
+    const Buffer large = patterned(kMiB);
+    const auto reply = result_of(connection->call_with<BeginMove>(numbered(1), large));
+    EXPECT_TRUE(std::ranges::equal(reply.payload.span(), large.span()));
+    result_of(sleep(10ms));  // the least time for which it stays with its worker
+    result_of(connection->call<BeginMove>(numbered(2)));
+    const HeldWorkers workers;
+    EXPECT_EQ(result_of(connection->call<BeginMove>(numbered(3))).id(), 3);
+  }
+}
+
 TEST_F(Connections, WithLanesCountAsOne) {
   std::set<ConnectionPtr> seen;
   server_.router().on<proto::Pull>(Allow::kHosts, [&](auto&, Call& call) -> Task<Done> {

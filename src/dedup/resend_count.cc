@@ -49,7 +49,8 @@ class RackRecord {
  private:
   struct Place {
     uint32_t reply;  // an index in `chosen_`
-    uint32_t bit;
+    uint16_t bit;
+    bool is_slow;  // its host
   };
 
   void flip(Place place) {
@@ -70,10 +71,12 @@ Task<> RackRecord::read(std::string host) {
   for (bool is_last = false; !is_last;) {
     request.set_cursor(cursors_[host]);
     const auto reply = (co_await peers_.call<proto::CoreTransfers>(host, request)).body;
+    if (std::cmp_greater(reply.frames_size(), CoreTransferLog::kFramesInReply))
+      throw Error(Error::kInvalid, "{} listed too many frames at once", host);
     is_last = reply.cursor() == 0;
     cursors_[host] += reply.frames_size();
     if (reply.frames().empty()) break;
-    Place place{static_cast<uint32_t>(chosen_.size()), 0};
+    Place place{static_cast<uint32_t>(chosen_.size()), 0, peers_.is_slow(host)};
     proto::ChosenFrames& chosen = *chosen_.Add();
     chosen.set_host(host);
     chosen.set_record(reply.record());
@@ -81,8 +84,10 @@ Task<> RackRecord::read(std::string host) {
     chosen.mutable_bitmap()->resize((reply.frames_size() + 7) / 8);
     for (const Frame& frame : reply.frames()) {
       const auto [known, is_new] = places_.try_emplace(frame.id(), place);
-      // Half go to the later host, or the quicker of two would have to send all.
-      const bool is_taken_over = !is_new && std::popcount(frame.id()) % 2 == 0;
+      // Between equals half go to the later host, or the quicker would have to send all.
+      const bool is_taken_over =
+          !is_new && (known->second.is_slow != place.is_slow ? known->second.is_slow
+                                                             : std::popcount(frame.id()) % 2 == 0);
       if (is_taken_over) flip(std::exchange(known->second, place));
       if (is_new || is_taken_over) flip(place);
       ++place.bit;
@@ -189,17 +194,22 @@ proto::ResendCount count_repeated(const std::list<Frame>& frames) {
 
 Task<proto::ResendCount> count_resends(rack::Member& member, RackPeers& peers,
                                        CoreTransferLog& record, proto::CountResends request) {
-  const std::vector<std::string> hosts = peers.names();
+  std::vector<std::string> hosts = peers.names();
   RackRecord known(peers, request.gang());
   co_await for_each_index(hosts.size(), hosts.size(),
                           [&](size_t i) { return known.read(hosts[i]); });
   proto::ResendCount all = co_await merge_source_logs(member, known, record, request);
   co_await known.read(peers.own_name());
 
+  // The count lasts as long as its slowest part.
+  std::erase_if(hosts, [&](auto& host) { return host != peers.own_name() && peers.is_slow(host); });
   proto::CountPart question;
   question.set_gang(request.gang());
   question.set_parts(hosts.size());
-  *question.mutable_chosen() = known.chosen();
+  for (const proto::ChosenFrames& chosen : known.chosen()) {
+    if (chosen.bitmap().find_first_not_of('\0') != std::string::npos)
+      *question.add_chosen() = chosen;
+  }
   co_await for_each_index(hosts.size(), hosts.size(), [&](size_t i) -> Task<> {
     proto::CountPart own = question;
     own.set_part(i);

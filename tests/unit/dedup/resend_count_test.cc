@@ -23,6 +23,7 @@ class CountOfResends : public testing::Test {
     RackPeers peers;
     CoreTransferLog record;
     size_t fingerprints_sent = 0;
+    size_t parts_counted = 0;
   };
 
   CountOfResends() {
@@ -54,6 +55,7 @@ class CountOfResends : public testing::Test {
         });
     network.router().on<proto::CountPart>(net::Allow::kOwnRack, [&](auto& part, auto&) {
       if (before_parts_) std::exchange(before_parts_, nullptr)();
+      ++host.parts_counted;
       return count_part(host.peers, part);
     });
   }
@@ -96,6 +98,14 @@ TEST_F(CountOfResends, IsExactHoweverManyHostsKnowOfAFrame) {
   add({1, 0}, Origin::kCoreAfterDamage, {pages_.end() - 300, pages_.end()});
   EXPECT_THAT(count(), testing::UnorderedElementsAre(Pair(HasSubstr("was lost"), 210),
                                                      Pair(HasSubstr("damaged"), 300)));
+}
+
+TEST_F(CountOfResends, NeedsASlowHostOnlyForWhatNoOtherKnows) {
+  view_.mutable_hosts(1)->set_slow(proto::SLOW_CORES);
+  add({1}, Origin::kCoreAfterLostHost, {pages_.begin(), pages_.begin() + 200});
+  EXPECT_THAT(count(), testing::ElementsAre(Pair(HasSubstr("was lost"), 200)));
+  EXPECT_EQ(hosts_[1]->fingerprints_sent, 200);
+  EXPECT_EQ(hosts_[1]->parts_counted, 0);
 }
 
 TEST_F(CountOfResends, FailsIfAHostHasReadItsRecordAgainMeanwhile) {

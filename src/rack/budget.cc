@@ -26,6 +26,14 @@ double least_reserve(double cap) {
   return std::max(0.003 * cap, std::min({cap / 3, 128e3, cap - kGrantOnThinCaps}));
 }
 
+// On a full uplink all grants stop once in each second, for as long as a byte takes from its grant
+// to its delivery. That was 60 ms at 25 Gbps. So the last bytes of the second are for paused
+// guests. Under a thin cap they would be too few for any pause.
+double kept_for_pauses(double rate) {
+  const double bytes = 0.001 * rate;
+  return bytes >= kSmallGrant ? bytes : 0;
+}
+
 // Urgent senders go first, but their head start is limited, because a neighbour may be waiting for
 // a bulk sender's pages.
 Duration head_start(proto::AskGrant::Urgency urgency) {
@@ -91,7 +99,9 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
   std::vector<Grant> grants;
   while (const AskQueue::Ask* ask = tokens_ >= 0 ? queue_.next(rate_) : nullptr) {
     const Grant next{ask->id, std::min(ask->bytes, largest_grant())};
-    if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
+    const bool is_paused = ask->urgency == proto::AskGrant::PAUSED;
+    const double most = rate_ * to_seconds(kWindow) - (is_paused ? 0 : kept_for_pauses(rate_));
+    if (spent_bytes_ + outstanding_ + next.bytes > most) break;
     queue_.take(*ask, next.bytes, rate_);
     tokens_ -= next.bytes;
     outstanding_ += next.bytes;

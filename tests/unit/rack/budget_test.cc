@@ -105,6 +105,20 @@ TEST(Budgets, PutAPausedGuestFirstButStarveNobody) {
   EXPECT_THAT(order, testing::ElementsAre(overdue, paused, catching_up, bulk));
 }
 
+TEST(Budgets, ServeAPausedGuestWhileTheOthersWaitForTheNextSecond) {
+  Budget budget;
+  budget.set_cap(25e9);
+  Time now = kStart;
+  const auto granted = [&](AskGrant::Urgency urgency) {
+    budget.ask(kMiB, urgency, now);
+    return budget.grant(now += 400us).size();
+  };
+  budget.adopt(budget.bytes_per_second() / 4);  // they are slow to arrive
+  while (granted(AskGrant::BULK) > 0) budget.release(kMiB, now);
+  ASSERT_GT(budget.next_chance(now), now + 50ms);
+  EXPECT_EQ(granted(AskGrant::PAUSED), 1);
+}
+
 TEST(Budgets, ServeAHigherPrioritySoonerButNotBeforeTheUrgent) {
   Budget budget;
   budget.set_cap(800e6);

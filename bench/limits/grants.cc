@@ -1,7 +1,10 @@
 // Measures the CPU that grants take at the two leaders and at the senders, over loopback. No pages
 // are sent: each frame counts as delivered a millisecond after its grant.
 //
-//   bench-grants GBPS HOSTS
+//   bench-grants GBPS HOSTS [DELIVERY_MS]
+//
+// With DELIVERY_MS, each move has two offers open, as on a full uplink, and its bytes take that
+// long. The other rack then has twice the cap, as where two racks drain into four.
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -76,12 +79,31 @@ Task<> send_on_lane(std::shared_ptr<rack::Pacer> pacer, uint64_t& sent) {
   }
 }
 
-Task<> measure(const Site& site, uint64_t cap, int hosts, std::array<pid_t, 2> leaders) {
+Task<> send_offers(std::shared_ptr<rack::Pacer> pacer, Duration delivery, uint64_t& sent) {
+  const auto send = [&](size_t wanted) -> Task<> {
+    for (size_t bytes = 0; wanted > 0; wanted -= bytes) {
+      sent += bytes = co_await pacer->acquire(wanted);
+      spawn("delivering", [=]() -> Task<> {
+        co_await sleep(delivery);
+        pacer->delivered(bytes, 0, bytes / 100);
+      });
+    }
+  };
+  for (;; co_await sleep(delivery)) {
+    co_await send(12 * kKiB);
+    co_await sleep(15ms);  // the claims
+    for (int pull = 0; pull < 3; ++pull, co_await sleep(2ms)) co_await send(430 * kKiB);
+  }
+}
+
+Task<> measure(const Site& site, uint64_t cap, int hosts, std::optional<Duration> delivery,
+               std::array<pid_t, 2> leaders) {
   Daemon control(site, "ledger");
   MemoryLedger ledger(control.network.router());
   for (const char* rack : {"a", "b"}) {
     while (ledger.leaders[rack].term() == 0) co_await sleep(10ms);
-    spawn("telling the cap", tell_cap(control.network, ledger.leaders[rack].record(), cap));
+    spawn("telling the cap", tell_cap(control.network, ledger.leaders[rack].record(),
+                                      delivery && *rack == 'b' ? 2 * cap : cap));
   }
   uint64_t sent = 0;
   std::list<Host> senders;
@@ -89,7 +111,9 @@ Task<> measure(const Site& site, uint64_t cap, int hosts, std::array<pid_t, 2> l
     rack::Member& member = senders.emplace_back(site, fmt::format("a{}", host)).member;
     for (int move = 0; move < kMovesOfHost; ++move) {
       const auto pacer = std::make_shared<rack::Pacer>(member, "b");
-      for (int lane = 0; lane < kLanes; ++lane) spawn("sending", send_on_lane(pacer, sent));
+      for (int lane = 0; lane < (delivery ? 2 : kLanes); ++lane)
+        spawn("sending",
+              delivery ? send_offers(pacer, *delivery, sent) : send_on_lane(pacer, sent));
     }
   }
   co_await sleep(3s);
@@ -101,7 +125,7 @@ Task<> measure(const Site& site, uint64_t cap, int hosts, std::array<pid_t, 2> l
   co_await sleep(kMeasured);
   const auto rate = [&](size_t i) { return (counters()[i] - before[i]) / to_seconds(kMeasured); };
   fmt::print(
-      "{:.1f} Gbps; cores: {:.2f} at the source's leader, {:.2f} at the other, {:.2f} at all "
+      "{:.2f} Gbps; cores: {:.2f} at the source's leader, {:.2f} at the other, {:.2f} at all "
       "senders\n",
       rate(0), rate(1), rate(2), rate(3));
   std::fflush(stdout);
@@ -114,7 +138,10 @@ Task<> measure(const Site& site, uint64_t cap, int hosts, std::array<pid_t, 2> l
 
 int main(int argc, char** argv) {
   using namespace gangway;
-  if (argc != 3) return fmt::print(stderr, "usage: bench-grants GBPS HOSTS\n"), 2;
+  if (argc != 3 && argc != 4)
+    return fmt::print(stderr, "usage: bench-grants GBPS HOSTS [DELIVERY_MS]\n"), 2;
+  const auto delivery =
+      argc == 4 ? std::optional<Duration>(std::stoi(argv[3]) * 1ms) : std::nullopt;
   const uint64_t cap = std::stod(argv[1]) * 1e9;
   const int hosts = std::stoi(argv[2]);
   spdlog::set_level(spdlog::level::err);
@@ -127,5 +154,5 @@ int main(int argc, char** argv) {
     site.files[name] = authority.issue({name, net::Identity::Role::kHost, "a"});
   }
   const std::array leaders{start_leader(site, "a0"), start_leader(site, "b0")};
-  run([&] { return measure(site, cap, hosts, leaders); });
+  run([&] { return measure(site, cap, hosts, delivery, leaders); });
 }

@@ -28,7 +28,14 @@ Task<> connect(net::Network& network, proto::LeaderRecord leader,
 OtherLeaders::Leader& OtherLeaders::leader_of(const std::string& rack) {
   Leader& leader = leaders_[rack];
   if (!leader.account) leader.account = std::make_shared<GrantAccount>(rack);
+  if (!leader.grants) leader.grants = std::make_shared<InboundGrants>(leader.account);
   return leader;
+}
+
+Task<proto::Grant> OtherLeaders::take(const proto::AskGrant& request, double bytes_per_second) {
+  const Leader& leader = leader_of(request.to_rack());
+  if (!leader.account->is_connected()) co_await reach(request.to_rack());
+  co_return co_await leader.grants->take(request, bytes_per_second);
 }
 
 Task<> OtherLeaders::reach(std::string rack) {

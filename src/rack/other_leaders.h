@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/client/client.h"
-#include "rack/grant_account.h"
+#include "rack/inbound_grants.h"
 
 namespace gangway::rack {
 
@@ -21,6 +21,8 @@ class OtherLeaders {
   GrantAccount& account(const std::string& rack) { return *leader_of(rack).account; }
   // Connects that rack's account. Throws Error::kUnknown if it has no leader that answers.
   Task<> reach(std::string rack);
+  // As InboundGrants::take(), but it connects first.
+  Task<proto::Grant> take(const proto::AskGrant& request, double bytes_per_second);
   // Passes on what a host has declared. `own` is as from `describe`.
   void declare(const std::map<std::string, uint64_t>& adopted, const proto::Holdings& own);
   void close();
@@ -28,6 +30,7 @@ class OtherLeaders {
  private:
   struct Leader {
     std::shared_ptr<GrantAccount> account;
+    std::shared_ptr<InboundGrants> grants;
     Semaphore dialling;
     Time next_attempt{};
   };

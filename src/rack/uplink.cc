@@ -357,17 +357,7 @@ std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
 }
 
 Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request) {
-  GrantAccount& account = other_leaders_.account(request.to_rack());
-  if (!account.is_connected()) co_await other_leaders_.reach(request.to_rack());
-  const net::ConnectionPtr leader = account.leader();
-  try {
-    const proto::Grant grant = co_await account.ask(request, net::Connection::kDefaultTimeout);
-    if (grant.bytes() == 0 && !request.renews()) throw Error(Error::kUnknown, "it granted nothing");
-    co_return grant;
-  } catch (const Error& error) {
-    leader->close(error.what());
-    throw;
-  }
+  return other_leaders_.take(request, budgets_[kOut].bytes_per_second());
 }
 
 void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {

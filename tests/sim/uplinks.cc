@@ -246,7 +246,7 @@ void replace_the_leader_of_a_full_rack(uint64_t seed) {
   const std::string rack = seed % 2 == 0 ? "a" : "b";
   const bool is_killed = seed / 2 % 2 == 0;
   site.hosts_in_rack = 32;
-  build_site(seed, 1e9, 4, /*has_long_paths=*/true);
+  build_site(seed, seed > 4 ? 5e9 : 1e9, 4, /*has_long_paths=*/true);
   world().run_for(2s);
   const double usual = lost_in(2s) / 2;
   Machine& leader = leader_of(rack);

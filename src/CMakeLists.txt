@@ -61,7 +61,7 @@ target_compile_options(gangway_placement PRIVATE -Wno-deprecated-declarations)
 target_compile_options(gangway_control PRIVATE -Wno-deprecated-declarations)
 layer(api gangway_control gangway_page)
 layer(daemon gangway_agent gangway_api gangway_libvirt_host)
-layer(cli gangway_ca CLI11::CLI11)
+layer(cli gangway_ca gangway_ledger_rules CLI11::CLI11)
 
 # The web page is built into the daemon.
 file(GLOB web_files CONFIGURE_DEPENDS api/web/*)

@@ -11,6 +11,7 @@
 #include "cli/drain_text.h"
 #include "cli/watch.h"
 #include "cli/window.h"
+#include "ledger/rules/outcome.h"
 
 namespace gangway::cli {
 namespace {
@@ -20,15 +21,13 @@ using proto::DrainRecord;
 const std::map<std::string, proto::Gang::Dedup> kDedup = {
     {"rack", proto::Gang::RACK}, {"host", proto::Gang::HOST}, {"off", proto::Gang::OFF}};
 
-bool leaves_a_definition(const auto& drain_or_plan) {
-  return std::ranges::count(drain_or_plan.definitions(), "", &api::Straggler::destination) > 0;
-}
-
 void dry_run(Invocation& invocation, const api::DrainRequest& request, const ReportFile& report) {
   const auto plan = invocation.client().call<api::Plan>("POST /v1/plans", request, kPlanning);
   report.write(plan);
   invocation.show(to_json(plan), describe_plan(plan));
-  invocation.status = status_of(plan);
+  invocation.status = status_of(plan, !request.return_to().empty() ? DrainRecord::RETURN_GUESTS
+                                      : !request.guests().empty()  ? DrainRecord::MOVE_GUESTS
+                                                                   : DrainRecord::EMPTY_PLACES);
 }
 
 }  // namespace
@@ -167,23 +166,12 @@ api::Report fetch_report(Client& client, const std::string& drain) {
                                   {.for_ever = true});
 }
 
-// Whoever asks how a drain has ended gets status 0 only if its places may be switched off now, and
-// it has left no guest down, or on a host that is silent. A guest that has gone needs no return.
 ExitStatus status_of(const api::Drain& drain) {
-  const bool is_done = drain.kind() == DrainRecord::EMPTY_PLACES
-                           ? drain.safe_to_switch_off()
-                           : drain.result() == DrainRecord::DRAINED;
-  const bool misses_one = drain.kind() == DrainRecord::MOVE_GUESTS && !drain.gone().empty();
-  const bool all_run = drain.moves().lost() + drain.moves().unknown() == 0;
-  return is_done && !misses_one && !leaves_a_definition(drain) && all_run ? kSuccess
-                                                                          : kGuestsLeftBehind;
+  return ledger::is_done(drain) ? kSuccess : kGuestsLeftBehind;
 }
 
-ExitStatus status_of(const api::Plan& plan) {
-  const auto is_refused = [](const api::PlannedMove& move) { return !move.refused().empty(); };
-  if (!plan.obstacles().empty() || leaves_a_definition(plan) ||
-      std::ranges::count_if(plan.moves(), is_refused) > plan.shut_down_size())
-    return kGuestsLeftBehind;
+ExitStatus status_of(const api::Plan& plan, DrainRecord::Kind kind) {
+  if (!ledger::would_be_done(kind, plan)) return kGuestsLeftBehind;
   return plan.deadline_seconds() > 0 && !plan.meets_deadline() ? kError : kSuccess;
 }
 

@@ -63,7 +63,8 @@ class ReportFile {
 
 api::Report fetch_report(Client& client, const std::string& drain);
 ExitStatus status_of(const api::Drain& drain);
-ExitStatus status_of(const api::Plan& plan);
+ExitStatus status_of(const api::Plan& plan,
+                     proto::DrainRecord::Kind kind = proto::DrainRecord::EMPTY_PLACES);
 
 // Each prints the result, and sets the exit status.
 void run_drain(Invocation& invocation, api::DrainRequest request, const DrainOptions& options);

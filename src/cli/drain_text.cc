@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/staging_text.h"
 #include "cli/text.h"
+#include "ledger/rules/outcome.h"
 
 namespace gangway::cli {
 namespace {
@@ -169,10 +170,11 @@ std::string describe_losses(const api::Drain& drain) {
 std::string verdict_on_routes(const api::Drain& drain) {
   if (drain.state() != DrainRecord::FINISHED)
     return fmt::format("Drain {} is {}.\n", drain.id(), state_of(drain));
-  const char* which = drain.result() != DrainRecord::DRAINED ? "NOT every guest"
-                      : drain.gone().empty()                 ? "Every guest"
-                                                             : "Every other guest";
-  return fmt::format("{}{} is on {}.\n", describe_gone(drain.gone()), which, joined(drain.to()));
+  const char* which = !ledger::why_guests_are_amiss(drain).empty() ? "NOT every guest is"
+                      : !ledger::is_done(drain) ? "When it ended, NOT every guest was"
+                      : drain.gone().empty()    ? "Every guest is"
+                                                : "Every other guest is";
+  return fmt::format("{}{} on {}.\n", describe_gone(drain.gone()), which, joined(drain.to()));
 }
 
 std::string task_of(const api::Drain& drain) {
@@ -226,8 +228,13 @@ std::string cpu_limit_of(const api::Drain& drain) {
 
 std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggler>& guests) {
   std::string text;
-  for (const api::Straggler& guest : guests)
-    text += fmt::format("  {} was not moved: {}\n", guest.guest(), guest.reason());
+  for (const api::Straggler& guest : guests) {
+    const std::string what = guest.guest().empty() ? "Guests may be missing:"
+                             : guest.destination().empty()
+                                 ? guest.guest() + " was not moved:"
+                                 : guest.guest() + " was moved to " + guest.destination() + ", but";
+    text += fmt::format("  {} {}\n", what, guest.reason());
+  }
   return text;
 }
 

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "control/places/homes.h"
 #include "control/places/old_holds.h"
-#include "control/places/route_request.h"
 #include "control/state/request_ids.h"
 
 namespace gangway::control {
@@ -15,6 +15,8 @@ constexpr size_t kTrialMovesKept = 2;
 constexpr size_t kMostMovesOfGuestsKept = 200;  // drains of chosen guests; each takes a few kB
 constexpr int kMostGuestsInSmallMove = 8;
 constexpr size_t kBatch = 100;
+// Each takes four keys. More drains of one cordon, that all have guests away, stay until the next.
+constexpr size_t kDrainsInOneWrite = 24;
 
 enum class Sort { kOfPlaces, kOfGuests, kTrial };
 
@@ -93,6 +95,21 @@ void spare_each_guests_latest(const Records& records, Finished& finished) {
   }
 }
 
+// The oldest of these drains that no return needs, with those that must go with it.
+Names oldest_spare(const Records& records, const Finished& old) {
+  const ReturnNeeds returns(records);
+  Names spare;
+  for (const auto& [revision, id] : old) {
+    if (!returns.needs(id)) spare.insert(id);
+  }
+  for (const auto& [revision, id] : old) {
+    if (!spare.contains(id)) continue;
+    Names group = returns.must_go_with(id);
+    if (group.size() <= kDrainsInOneWrite && std::ranges::includes(spare, group)) return group;
+  }
+  return {};
+}
+
 // Each sort is counted apart, so that trials and single moves never push a rack's report out.
 Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
   // Which drains a return needs depends on all rolls and drains.
@@ -111,21 +128,22 @@ Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
   } else {
     finished.resize(finished.size() - std::min(kept, finished.size()));
   }
-  std::optional<Names> proofs;
-  const auto spare = std::ranges::find_if(finished, [&](const auto& each) {
-    if (awaits_return(cluster.records, *cluster.ledger.drains.find(each.second))) return false;
-    if (!proofs) proofs = drains_that_show_returns(cluster.records);
-    return !proofs->contains(each.second);
-  });
-  if (spare == finished.end()) co_return;
-  const auto [revision, oldest] = *spare;
+  const auto is_awaited = [&](const auto& each) {
+    return awaits_return(cluster.records, *cluster.ledger.drains.find(each.second));
+  };
+  std::erase_if(finished, is_awaited);
+  if (finished.empty()) co_return;
+  const Names spare = oldest_spare(cluster.records, finished);
+  if (spare.empty()) co_return;
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
-  cluster.ledger.drains.erase(transaction, oldest, revision);
-  if (const auto stalled = cluster.records.stalls.revision(oldest); stalled != 0)
-    cluster.records.stalls.erase(transaction, oldest, stalled);
-  cluster.ledger.retired.put(transaction, oldest, 0, {});
-  erase_request_that_started(cluster.records, transaction, oldest);
+  for (const std::string& id : spare) {
+    cluster.ledger.drains.erase(transaction, id, cluster.ledger.drains.revision(id));
+    if (const auto stalled = cluster.records.stalls.revision(id); stalled != 0)
+      cluster.records.stalls.erase(transaction, id, stalled);
+    cluster.ledger.retired.put(transaction, id, 0, {});
+    erase_request_that_started(cluster.records, transaction, id);
+  }
   co_await cluster.term.write(std::move(transaction));
 }
 

@@ -4,6 +4,7 @@
 #include "control/drain/resend_counter.h"
 #include "control/fleet/inactive_domains.h"
 #include "control/recover/domain_troubles.h"
+#include "ledger/rules/outcome.h"
 
 namespace gangway::control {
 namespace {
@@ -39,21 +40,6 @@ bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
             !why_a_domain_is_left(cluster, state.record).empty() ||
             !progress_of(state, state.record).lost().empty());
   });
-}
-
-// A host that is not being emptied may hide a chosen guest only until that has moved.
-Names hosts_to_be_sure_of(const Records& records, const proto::DrainRecord& drain) {
-  Names moved, hosts = records.hosts_in(drain);
-  for (const std::string& name : records.moves_of(drain.gang().id())) {
-    const proto::MoveRecord& move = *records.ledger.moves.find(name);
-    if (move.outcome() == proto::MoveRecord::COMMITTED) moved.insert(move.guest());
-  }
-  const Names sources = records.sources_of(drain);
-  for (const proto::DrainRecord::Route& route : drain.routes()) {
-    if (!moved.contains(route.guest()) && sources.contains(route.source()))
-      hosts.insert(route.source());
-  }
-  return drain.routes().empty() ? sources : hosts;
 }
 
 }  // namespace
@@ -123,6 +109,8 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
     questions.start(state_.losses.ask_destinations());
     questions.start(
         [&]() -> Task<> { evidence = co_await gather_evidence(cluster_, {state_.record}); });
+    questions.start(
+        [&]() -> Task<> { sightings_ = co_await look_at_guests(cluster_, state_.record); });
     co_await questions.join();
     // Paused copies are not worth a wait if the drain cannot end as safe anyway.
     if (!evidence.with_spare_copies.empty() &&
@@ -138,6 +126,7 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
     if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = in_nova;
     if (state_.awaited_on_hosts.empty())
       state_.awaited_on_hosts = state_.losses.awaited_destination();
+    if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = awaited_answer(sightings_);
     if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
         !is_empty() || state_.record.state() != proto::DrainRecord::RUNNING ||
         cluster_.term.over()) {
@@ -170,9 +159,10 @@ Task<> Closer::close() {
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
   const bool is_sure =
+      !ledger::misses_a_guest(record.kind(), gone_guests(cluster_.records, sightings_)) &&
       cluster_.ledger.hosts.unreadable().empty() &&
       why_a_domain_is_left(cluster_, record).empty() &&
-      std::ranges::all_of(hosts_to_be_sure_of(cluster_.records, record), [&](auto& host) {
+      std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
         return cluster_.ledger.unreadable_record_about(host).empty() &&
                (cluster_.inventory.knows(host) ||
                 (evidence.survey.of(host).kind == HostAnswer::kOff &&
@@ -194,7 +184,7 @@ Task<> Closer::close() {
   for (std::string& domain : inactive_domains(cluster_, record)) {
     summary.add_inactive_domains(std::move(domain));
   }
-  *summary.mutable_gone() = gone_guests(cluster_.records, record);
+  *summary.mutable_gone() = gone_guests(cluster_.records, sightings_, summary);
   if (safe) summary.set_safe_unix_ms(unix_ms());
   shutdowns_.add_to(summary);
   definitions_.add_to(summary);

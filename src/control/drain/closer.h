@@ -4,6 +4,7 @@
 #include "control/drain/drain_state.h"
 #include "control/drain/shutdowns.h"
 #include "control/safety/safety.h"
+#include "control/safety/sightings.h"
 
 namespace gangway::control {
 
@@ -24,6 +25,7 @@ class Closer {
   ClusterView& cluster_ = state_.cluster;
   Shutdowns shutdowns_{state_};
   Definitions definitions_{state_};
+  Sightings sightings_;                 // by the last of wait_for_hosts()
   std::optional<Time> refusing_since_;  // with nothing else left to wait for
 };
 

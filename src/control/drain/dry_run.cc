@@ -387,7 +387,6 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
   definitions.add_traffic_to(plan.totals, cluster.records);
   *plan.totals.mutable_definitions() = definitions.list;
-  *plan.totals.mutable_gone() = gone_guests(cluster.records, drain);
   std::vector<std::string> staying = inactive_domains(cluster, drain);
   for (const api::Straggler& domain : plan.totals.definitions()) {
     if (!domain.destination().empty())

@@ -246,14 +246,19 @@ bool has_news_since_start_of(const Records& records, const std::string& drain,
          });
 }
 
+proto::MoveRecord as_reported(proto::MoveRecord move) {
+  move.set_known_pause_us(pause_us_of(move));
+  if (move.has_stats()) move.clear_received();
+  if (move.outcome() == proto::MoveRecord::COMMITTED)
+    move.set_abort_cause(proto::MoveRecord::NOT_ABORTED);
+  return move;
+}
+
 api::Report make_report(const Records& records, api::Drain progress) {
   api::Report report;
   for (const auto& name : records.moves_of(progress.id())) {
-    proto::MoveRecord& move = *report.add_moves() = *records.ledger.moves.find(name);
-    move.set_known_pause_us(pause_us_of(move));
-    if (move.has_stats()) move.clear_received();
-    if (move.outcome() == proto::MoveRecord::COMMITTED)
-      move.set_abort_cause(proto::MoveRecord::NOT_ABORTED);
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    *report.add_moves() = as_reported(move);
     if (move.stats().throttled() > 0) *report.add_slowed() = describe_slowed(records, move);
   }
   std::sort(report.mutable_slowed()->pointer_begin(), report.mutable_slowed()->pointer_end(),

@@ -26,6 +26,7 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
 bool has_news_since_start_of(const Records& records, const std::string& drain,
                              const std::string& later);
 
+proto::MoveRecord as_reported(proto::MoveRecord move);  // every answer has a stored move so
 api::Report make_report(const Records& records, api::Drain progress);
 
 }  // namespace gangway::control

@@ -6,15 +6,6 @@ namespace {
 constexpr std::array kKinds{&Holders::running, &Holders::startable, &Holders::just_left,
                             &Holders::silent,  &Holders::last_ran,  &Holders::off};
 
-Names fleet_of(const ClusterView& cluster) {
-  Names hosts;
-  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
-    if (cluster.records.may_run_domains(host)) hosts.insert(host);
-  }
-  for (const auto& [host, entry] : cluster.ledger.hosts.unreadable()) hosts.insert(host);
-  return hosts;
-}
-
 void add(Holders& holders, const std::string& host, const Listing& listing,
          const std::string& uuid) {
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
@@ -50,6 +41,15 @@ const proto::Inventory::Fence* fence_of(const Listing& listing, const std::strin
 Names unknown_hosts(const ClusterView& cluster) {
   return cluster.ledger.awaits_former_hosts() ? Names{"a host that only the lost store knew"}
                                               : Names();
+}
+
+Names fleet_of(const ClusterView& cluster) {
+  Names hosts;
+  for (const auto& [host, stored] : cluster.ledger.hosts.readable()) {
+    if (cluster.records.may_run_domains(host)) hosts.insert(host);
+  }
+  for (const auto& [host, entry] : cluster.ledger.hosts.unreadable()) hosts.insert(host);
+  return hosts;
 }
 
 Task<HostSurvey> survey_fleet(ClusterView& cluster) {

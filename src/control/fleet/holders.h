@@ -27,8 +27,8 @@ const proto::Inventory::Fence* fence_of(const Listing& listing,
 // After a restore, hosts may be silent that the store does not know. One name stands for them all.
 Names unknown_hosts(const ClusterView& cluster);
 
-// Asks every host that may have a domain.
-Task<HostSurvey> survey_fleet(ClusterView& cluster);
+Names fleet_of(const ClusterView& cluster);           // every host that may have a domain
+Task<HostSurvey> survey_fleet(ClusterView& cluster);  // asks those
 Holders holders_of(const std::string& uuid, const HostSurvey& survey);
 // Those of the fenced hosts that have won their moves, and so may yet start the domain.
 Names fenced_keepers(const ClusterView& cluster, const Holders& holders);

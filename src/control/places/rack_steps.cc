@@ -1,7 +1,8 @@
 #include "control/places/rack_steps.h"
 
 #include "base/names.h"
-#include "control/places/route_request.h"
+#include "control/places/homes.h"
+#include "ledger/rules/outcome.h"
 
 namespace gangway::control {
 
@@ -127,8 +128,7 @@ void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
 
 std::string why_it_failed(const api::Drain& drain) {
   if (drain.result() == proto::DrainRecord::CANCELLED) return "was cancelled";
-  if (drain.moves().lost() > 0) return "has seen guests go down";
-  if (drain.moves().unknown() > 0) return "has moved guests to a host that no longer answers";
+  if (std::string why = ledger::why_guests_are_amiss(drain); !why.empty()) return why;
   if (drain.result() == proto::DrainRecord::DRAINED) return "";
   if (drain.moves().refused() > 0) return "has left guests behind";
   return "is not complete: " +

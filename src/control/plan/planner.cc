@@ -27,6 +27,9 @@ HostChecks::Fit fit_on_route(const Records& records, HostChecks& checks,
   std::vector<std::string> inside, outside;
   for (const std::string& host : hosts)
     (place.empty() || records.is_in(place, host) ? inside : outside).push_back(host);
+  if (!place.empty() && records.hosts_at(place).empty() &&
+      records.ledger.hosts.unreadable().empty())
+    return {.obstacle = place + " has been forgotten; choose another host with `gangway vm move`"};
   if (!place.empty() && inside.empty())
     return {.obstacle = place + " is cordoned, or its rack has too few hosts that are not"};
   HostChecks::Fit fit = guest.has_libvirt() ? checks.fit_of(guest, inside) : HostChecks::Fit();

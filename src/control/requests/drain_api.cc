@@ -10,7 +10,7 @@
 #include "control/places/hosts_back.h"
 #include "control/recover/guest_state.h"
 #include "control/requests/cluster_api.h"
-#include "control/safety/route_checks.h"
+#include "control/safety/sightings.h"
 #include "control/state/request_ids.h"
 #include "control/state/reserves.h"
 #include "control/state/staging_record.h"
@@ -161,10 +161,21 @@ Task<SafetyEvidence> DrainApi::ask_about(std::string drain) {
   }
 }
 
+Task<> DrainApi::look_again(api::Drain& progress) {
+  const auto reconciler = coordinator_.reconciler();
+  const proto::DrainRecord& drain = reconciler->record_of(progress.id());
+  if (progress.state() != State::FINISHED || drain.routes().empty() || drain.has_trial()) co_return;
+  const Sightings sightings = co_await look_at_guests(reconciler->cluster, drain);
+  co_await coordinator_.catch_up();
+  if (reconciler != coordinator_.reconciler()) throw not_leader();
+  *progress.mutable_gone() = gone_guests(records_, sightings, progress);
+}
+
 Task<api::Drain> DrainApi::confirmed_progress(std::string drain) {
   for (;; co_await sleep(kProbationPollInterval)) {
     const SafetyEvidence evidence = co_await ask_about(drain);
-    const api::Drain progress = coordinator_.reconciler()->progress(drain, evidence);
+    api::Drain progress = coordinator_.reconciler()->progress(drain, evidence);
+    co_await look_again(progress);
     if (may_say(ledger_, progress)) co_return progress;
   }
 }
@@ -176,7 +187,9 @@ Task<api::DrainList> DrainApi::confirmed_list() {
 }
 
 Task<api::Report> DrainApi::confirmed_report(std::string drain) {
-  co_return report(drain, co_await ask_about(drain));
+  api::Report confirmed = report(drain, co_await ask_about(drain));
+  co_await look_again(*confirmed.mutable_drain());
+  co_return confirmed;
 }
 
 void DrainApi::check_may_say(const api::Drain& progress) const {
@@ -210,9 +223,8 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   // A return that others' cordons hold up still gives up its own, or each would wait for the other.
   if (!give_up.places().empty()) co_await ClusterApi(coordinator_).cordon(give_up, holder.owner);
   uncordon.check();
-  check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
-  co_await check_guests_in_place_run(reconciler->cluster, drain);
+  co_await look_at_guests_without_moves(reconciler->cluster, drain);
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
     const api::Plan plan = co_await plan_drain(request, holder.owner);
@@ -300,9 +312,8 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string owne
   Uncordon(records_, homes, {.holder = {owner}, .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_racks_are_whole(records_, drain);
-  check_missing_guests_have_gone(cluster, drain);
   const Time asked = now();
-  co_await check_guests_in_place_run(cluster, drain);
+  const auto gone = gone_guests(records_, co_await look_at_guests_without_moves(cluster, drain));
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);
@@ -322,7 +333,9 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string owne
     adopt_staging(records_, drain);
   }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
-  co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
+  api::Plan plan = co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
+  *plan.mutable_gone() = gone;
+  co_return plan;
 }
 
 Task<api::Drain> DrainApi::watch_drain(api::WatchDrain request) {

@@ -27,6 +27,9 @@ class DrainApi {
   // These two call a place safe only on evidence that they have gathered themselves.
   Task<api::DrainList> confirmed_list();
   Task<api::Report> confirmed_report(std::string drain);
+  // Asks where the guests of a finished `vm move` or return are now, and puts that into `gone`.
+  // Every answer about one drain has had this. A list has `gone` as it was when each drain ended.
+  Task<> look_again(api::Drain& progress);
   // These two ask nobody, and are for metrics. Without evidence, they may call a safe place unsafe.
   api::DrainList list_drains(const SafetyEvidence& evidence = {});
   api::Report report(const std::string& drain, const SafetyEvidence& evidence = {});

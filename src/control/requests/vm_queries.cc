@@ -1,5 +1,6 @@
 #include "control/requests/vm_queries.h"
 
+#include "control/drain/report.h"
 #include "control/places/drain_request.h"
 #include "control/recover/guest_state.h"
 
@@ -51,7 +52,7 @@ api::VmDetails details_of(const ClusterView& cluster, const std::string& guest) 
       moves.emplace(move.opened_unix_ms(), &move);
     }
   }
-  for (const auto& [opened, move] : moves) *details.add_moves() = *move;
+  for (const auto& [opened, move] : moves) *details.add_moves() = as_reported(*move);
   details.set_may_lack_older_moves(!cluster.ledger.retired.readable().empty());
   return details;
 }

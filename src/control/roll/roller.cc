@@ -274,7 +274,8 @@ Task<> Roller::follow_drain(Rack& rack) {
   if (rack.drain().empty()) co_await start_drain(rack);
   if (rack.drain().empty() || cluster_.records.open_drains().contains(rack.drain())) co_return;
 
-  const api::Drain drain = reconciler_->progress(rack.drain());
+  api::Drain drain = reconciler_->progress(rack.drain());
+  co_await DrainApi(coordinator_).look_again(drain);  // its client may have been away for hours
   rack.add_drains(drain.id());
   const double paused = reconciler_->record_of(drain.id()).paused_ms() / 1e3;
   rack.set_drain_seconds(rack.drain_seconds() + std::max(0.0, drain.elapsed_seconds() - paused));

@@ -6,7 +6,6 @@ namespace gangway::control {
 namespace {
 
 constexpr int kMaxSubjects = 8;
-constexpr int kMaxGone = 500;  // they go into the drain's record
 
 }  // namespace
 
@@ -38,30 +37,6 @@ std::vector<std::string> subjects_of(const proto::DrainRecord& drain) {
   for (size_t i = 0; i < guests.size(); ++i) guests[i] = drain.routes(i).guest();
   if (drain.routes_size() > kMaxSubjects) guests.emplace_back("...");
   return guests;
-}
-
-google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
-                                                               const proto::DrainRecord& drain) {
-  google::protobuf::RepeatedPtrField<api::Straggler> gone;
-  Names moved;
-  for (const std::string& name : records.moves_of(drain.gang().id())) {
-    const proto::MoveRecord& move = *records.ledger.moves.find(name);
-    if (move.outcome() == proto::MoveRecord::COMMITTED) moved.insert(move.guest());
-  }
-  for (const ledger::Route& route : drain.routes()) {
-    if (gone.size() == kMaxGone) break;
-    if (moved.contains(route.guest())) continue;
-    const proto::GuestRecord* guest = records.guest(route.guest());
-    if (guest != nullptr && (records.evicts(drain, route.guest(), guest->owner()) ||
-                             records.is_in(route.destination(), guest->owner()))) {
-      continue;
-    }
-    api::Straggler& entry = *gone.Add();
-    entry.set_guest(route.guest());
-    entry.set_reason(guest == nullptr ? "no host lists it as running"
-                                      : "it has gone to " + guest->owner());
-  }
-  return gone;
 }
 
 }  // namespace gangway::control

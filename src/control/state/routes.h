@@ -7,6 +7,15 @@
 
 namespace gangway::control {
 
+using Routes = std::vector<ledger::Route>;  // sorted by guest
+
+inline ledger::Route route_to(const std::string& destination, const std::string& guest) {
+  ledger::Route route;
+  route.set_guest(guest);
+  route.set_destination(destination);
+  return route;
+}
+
 inline bool is_routed(const proto::DrainRecord& drain) {
   return drain.kind() != proto::DrainRecord::EMPTY_PLACES;
 }
@@ -18,11 +27,6 @@ bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
 // What the drain is about, as in api::Drain::places: the places that it empties, the first few
 // guests that it moves, or the places to which it returns them.
 std::vector<std::string> subjects_of(const proto::DrainRecord& drain);
-
-// The guests that it has not moved, and that are at neither end of their routes, as in
-// api::Drain::gone.
-google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
-                                                               const proto::DrainRecord& drain);
 
 // The racks and hosts that its request named as destinations; none if any will do.
 const google::protobuf::RepeatedPtrField<std::string>& destinations_of(

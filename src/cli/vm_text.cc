@@ -38,9 +38,9 @@ std::string describe_vms(const api::AllVms& list) {
   }
   Columns columns({"GUEST", "RACK", "HOST", "STATE", "VCPUS", "MEMORY", "TENANT", "GROUP", "NOTE"});
   for (const api::Vm& vm : list.vms()) {
-    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.vcpus()),
-                 format_bytes(vm.memory_bytes()), or_dash(vm.tenant()), or_dash(vm.group()),
-                 note_on(vm)});
+    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(),
+                 vm.vcpus() > 0 ? std::to_string(vm.vcpus()) : "?", format_bytes(vm.memory_bytes()),
+                 or_dash(vm.tenant()), or_dash(vm.group()), note_on(vm)});
   }
   return columns.text();
 }

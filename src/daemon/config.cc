@@ -147,6 +147,20 @@ std::string read_own_address(const ConfigTable& root) {
   }
 }
 
+bool is_wildcard(const std::string& address) {
+  const auto ip = net::ip_in(net::split_address(address)->host);
+  return ip && net::unmapped(*ip).is_unspecified();
+}
+
+// An API that listens on all addresses is at the host's own, with the API's port.
+std::string api_for_others(const ConfigTable& control, const std::string& api,
+                           const std::string& own) {
+  if (!is_wildcard(api)) return api;
+  if (own.starts_with('[') && !api.starts_with('['))
+    control.reject("api", "listens only on IPv4, and this host's address is IPv6; use [::]");
+  return own.substr(0, own.rfind(':')) + api.substr(api.rfind(':'));
+}
+
 GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
@@ -298,9 +312,9 @@ Config read_config(const Path& file) {
     config.role = read_guest_host(root);
   }
   config.address = read_own_address(root);
-  if (config.address.starts_with("0.0.0.0:") || config.address.starts_with("[::]:")) {
-    root.reject("address", "must be one that other hosts can reach");
-  }
+  if (is_wildcard(config.address)) root.reject("address", "must be one that other hosts can reach");
+  if (auto* host = std::get_if<ControlHostConfig>(&config.role))
+    host->api_for_others = api_for_others(root.table("control"), host->api_address, config.address);
   config.data_dir = root.path("data_dir");
   config.boot_id = read_boot_id(root);
   if (root.has("failure_timeout")) {

@@ -35,7 +35,8 @@ inline uint64_t memory_for_drains(const GuestHostConfig& host) {
 }
 
 struct ControlHostConfig {
-  std::string api_address;
+  std::string api_address;       // it listens there
+  std::string api_for_others{};  // redirects lead there, so it is no wildcard
   control::Settings coordinator;
   etcd::Members members;
   bool external_store = false;  // the operator runs etcd, and `gangwayd store` is not used

@@ -40,7 +40,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   ledger::Service ledger_service(ledger, network.router());
   proto::CoordinatorRecord self;
   self.set_name(config.name);
-  self.set_api_address(host.api_address);
+  self.set_api_address(host.api_for_others);
   ledger::Election election(ledger, self);
   control::Settings settings = host.coordinator;
   settings.boot_id = config.boot_id;

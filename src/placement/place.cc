@@ -50,7 +50,8 @@ Assignment assign_around_staged(const Problem& problem) {
 }
 
 Placement solve(const Problem& problem) {
-  return schedule(problem, follow_soft_groups(problem, assign_around_staged(problem)));
+  const Assignment assignment = give_way_by_rank(problem, assign_around_staged(problem));
+  return schedule(problem, follow_soft_groups(problem, assignment));
 }
 
 }  // namespace

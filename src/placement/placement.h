@@ -7,6 +7,7 @@
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack
 //   headroom.cc  relieves hosts that would be nearly full, or short of cores
+//   ranks.cc     lets higher ranks displace lower ones if room is short
 //   soft_groups.cc  gathers or scatters the guests that prefer that
 //   schedule.cc  orders the moves, and estimates what each will send
 #pragma once
@@ -105,6 +106,8 @@ struct Problem {
     double written_file_bytes = 0;
     std::map<int, double> read_file_bytes;  // by a number for each path
     double disk_bytes = 0;                  // that the written ones take on its source's disk
+    int64_t rank = 0;                       // if room is short, lower ones stay behind
+    int namesakes = kNoGroup;               // a host can have only one domain of each name
   };
   struct SoftGroup {  // its members prefer one host, or separate ones
     bool is_together = false;
@@ -148,6 +151,7 @@ Assignment search(const Problem& problem);
 Assignment search_preferred_first(const Problem& problem);
 Assignment spread(const Problem& problem, const Assignment& packed);
 Assignment leave_headroom(const Problem& problem, const Assignment& assignment);
+Assignment give_way_by_rank(const Problem& problem, Assignment assignment);
 Assignment follow_soft_groups(const Problem& problem, Assignment assignment);
 Placement schedule(const Problem& problem, const Assignment& assignment);
 

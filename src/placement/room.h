@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "placement/placement.h"
 
@@ -35,6 +36,7 @@ class Room {
     if (room.free_memory < guest.memory || room.vcpus + guest.vcpus > room.max_vcpus) return false;
     if (!room.free_pools.has_room_for(guest.memory, guest.huge)) return false;
     if (lacking_stock(mover, host) != kNowhere) return false;
+    if (guest.namesakes != kNoGroup && namesakes_.contains({host, guest.namesakes})) return false;
     if (guest.needs_own_rack && std::ranges::count(rack_groups_[room.rack], guest.group) > 0)
       return false;
     const double disk = guest.content->disk_bytes();
@@ -53,6 +55,7 @@ class Room {
     for (const auto& [stock, amount] : guest.takes) hosts_[host].stocks[stock] -= amount;
     if (guest.needs_own_rack) rack_groups_[hosts_[host].rack].push_back(guest.group);
     add_disk(host, -guest.content->disk_bytes());
+    if (guest.namesakes != kNoGroup) namesakes_.emplace(host, guest.namesakes);
     if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
   }
 
@@ -64,6 +67,7 @@ class Room {
     for (const auto& [stock, amount] : guest.takes) hosts_[host].stocks[stock] += amount;
     if (guest.needs_own_rack) std::erase(rack_groups_[hosts_[host].rack], guest.group);
     add_disk(host, guest.content->disk_bytes());
+    if (guest.namesakes != kNoGroup) namesakes_.erase({host, guest.namesakes});
     if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);
   }
 
@@ -77,6 +81,7 @@ class Room {
   std::vector<Problem::Host> hosts_;
   std::vector<std::vector<int>> by_rack_;
   std::vector<std::vector<int>> rack_groups_;  // of the movers that need racks of their own
+  std::set<std::pair<int, int>> namesakes_;    // each with the host that has one of them
 };
 
 }  // namespace gangway::placement

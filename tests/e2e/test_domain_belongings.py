@@ -67,7 +67,7 @@ def test_a_definition_stays_if_its_secret_or_its_kernel_may_differ_there(lab):
     booted = xml("booted").replace("</os>", f"<kernel>{kernel}</kernel></os>")
     fleet.connection(SOURCE).defineXML(booted)
     found = definitions(fleet, status=3)
-    assert "cannot be compared" in found["keyed"]["reason"]
+    assert "cannot be compared; set its value if it has none" in found["keyed"]["reason"]
     assert "other content" in found["booted"]["reason"]
 
 

@@ -81,6 +81,8 @@ def test_no_name_and_no_size_of_metadata_silences_a_host(lab):
     fleet.restart([SOURCE])
     fleet.wait_until_listed({"many": SOURCE, "huge": SOURCE})
     wait_for(lambda: "shorten its metadata" in lab.vms().get("huge", {}).get("unmovable", ""))
+    plan = lab.gangway("drain", "r01", "--dry-run", "--max-pause", "60s", status=3).stdout
+    assert "shorten its metadata" in plan
 
     huge.destroy()
     wait_for(lambda: fleet.running() == {"many": SOURCE})

@@ -30,6 +30,9 @@ constexpr Duration kWaitForReadings = 10s;
 constexpr Duration kWaitForHosts = 20s;
 constexpr Duration kWaitForAnswers = 22s;
 constexpr Duration kAskAgain = 250ms;
+// libvirt stops and resumes a domain, and QEMU saves and loads its devices. The smallest domain has
+// needed several times this: see journal/bugs/dry-run-accepts-a-pause-that-no-domain-can-meet.md.
+constexpr Duration kLeastPauseOfDomain = 10ms;
 
 // As in ImageReplicas, once the drain has cordoned its hosts.
 bool could_keep_replica(const ClusterView& cluster, const proto::DrainRecord& drain,
@@ -85,6 +88,15 @@ std::string why_plan_is_incomplete(const ClusterView& cluster, const std::string
   return why_qemu_matters(host, evidence, std::ranges::count_if(listing.domains, has_process));
 }
 
+// A drain still tries such a domain, since only an attempt shows what its two hosts need.
+std::string why_pause_is_out_of_reach(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                      const proto::GuestDefinition& guest) {
+  const Duration limit = cluster.max_pause(guest, drain.gang());
+  if (!guest.has_libvirt() || limit == 0s || limit >= kLeastPauseOfDomain) return "";
+  return fmt::format("libvirt and QEMU need more than {} for any pause; raise --max-pause",
+                     format_duration(limit));
+}
+
 // What would keep a drain from ending as safe if it were started now, apart from the guests that
 // its plan refuses. It names the first few such things.
 Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain,
@@ -121,6 +133,8 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
   for (const Trouble& trouble : find_fenced(cluster)) {
     if (records.covers(drain, trouble.host)) note(trouble.domain.name(), trouble.text);
   }
+  for (const std::string& name : records.guests_in(drain))
+    note(name, why_pause_is_out_of_reach(cluster, drain, records.guest(name)->definition()));
   for (const std::string& name : records.uncommitted()) {
     const proto::GuestRecord& guest = *cluster.records.guest(name);
     const std::string& group = guest.definition().group();
@@ -216,7 +230,11 @@ std::string why_it_cannot_leave(const proto::GuestRecord& guest, const std::stri
   if (guest.state() == proto::GuestRecord::FAILED)
     return "it could not be restarted: " + guest.last_error();
   const std::string reason = why_it_stays_down(guest);
-  return reason.empty() ? unmovable : "it does not run: " + reason;
+  if (!reason.empty()) return "it does not run: " + reason;
+  // A drain gives the listed obstacle. libvirt's own error may be only a result of that.
+  const std::string& listed = guest.definition().libvirt().obstacle();
+  const bool is_refused = !unmovable.empty() && unmovable != LibvirtHosts::kUnanswered;
+  return is_refused && !listed.empty() ? ledger::why_it_must_stay(guest.definition()) : unmovable;
 }
 
 // A plan whose destinations have said that they could run their domains. It waits for a late host

@@ -27,6 +27,7 @@ Domain entry_for(const proto::GuestDefinition& guest) {
   domain.set_guest(guest.name());
   domain.set_uuid(guest.libvirt().uuid());
   domain.set_memory_bytes(guest.memory_bytes());
+  domain.set_vcpus(guest.vcpus());
   domain.set_tenant(guest.tenant());
   domain.set_group(guest.group());
   return domain;

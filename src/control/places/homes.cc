@@ -21,13 +21,18 @@ std::pair<int64_t, int64_t> latest_cordon(const Records& records, const std::str
   return {began, began == 0 ? 0 : records.ledger.places.revision(name)};
 }
 
-// The revision at which the place's present cordon began, or else its last. 0 if it has had none.
-// A host's cordon and its rack's are one if they overlap.
-int64_t cordon_began(const Records& records, const std::string& place) {
+// The revisions at which the place's present cordon, or else its last, began and ended. They are 0
+// if it has had none. A host's cordon and its rack's are one if they overlap.
+std::pair<int64_t, int64_t> last_cordon(const Records& records, const std::string& place) {
   const auto own = latest_cordon(records, place);
   const auto racks = latest_cordon(records, records.rack_of(place));
   const auto [earlier, later] = std::minmax(own, racks);
-  return earlier.second > later.first ? earlier.first : later.first;
+  if (earlier.second <= later.first) return later;
+  return {earlier.first, std::max(earlier.second, later.second)};
+}
+
+int64_t cordon_began(const Records& records, const std::string& place) {
+  return last_cordon(records, place).first;
 }
 
 // A revision by which the cordon had ended under which this drain emptied the place.
@@ -73,6 +78,18 @@ Names last_drains_of(const Records& records, const std::string& place) {
     if (start >= (began != 0 ? began : by_start.rbegin()->first) || of_roll.contains(id))
       drains.insert(id);
   }
+  return drains;
+}
+
+// Those of them that show that the cordon's drains are kept. A host's own later drain does not.
+Names drains_in_cordon(const Records& records, const std::string& place) {
+  const int64_t ended = last_cordon(records, place).second;
+  const Names of_roll = drains_of_open_roll(records, place);
+  Names drains = last_drains_of(records, place);
+  std::erase_if(drains, [&](const std::string& id) {
+    return ended != 0 && records.ledger.drains.find(id)->started_after() > ended &&
+           !of_roll.contains(id);
+  });
   return drains;
 }
 
@@ -207,7 +224,7 @@ Routes routes_of_return(const Records& records, const Names& places) {
   for (const std::string& place : places) {
     check_place(records, place);
     const Names drains = last_drains_of(records, place);
-    if (drains.empty()) {
+    if (drains_in_cordon(records, place).empty()) {
       throw Error(Error::kNotFound,
                   "no drain of {} is kept from its last cordon, so its guests are not known; leave "
                   "out --return, and see `gangway vm move`",
@@ -284,7 +301,7 @@ Names ReturnNeeds::must_go_with(const std::string& drain) const {
     open.pop_back();
     if (!with_guests_away_.contains(id)) continue;
     for (const std::string& place : records_.ledger.drains.find(id)->places()) {
-      const Names others = last_drains_of(records_, place);
+      const Names others = drains_in_cordon(records_, place);
       for (const std::string& other : others) {
         if (others.contains(id) && group.insert(other).second) open.push_back(other);
       }

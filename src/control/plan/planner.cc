@@ -76,6 +76,8 @@ class Planner {
       plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
       to_.candidates.at(to_.hosts.name(placed.host)).take(problem_.movers[placed.mover]);
       const auto& mover = problem_.movers[placed.mover];
+      if (mover.namesakes != placement::kNoGroup)
+        with_namesake_[mover.namesakes].insert(to_.hosts.name(placed.host));
       for (const int other : mover.needs_own_rack ? placement.unplaced : std::vector<int>()) {
         if (problem_.movers[other].group == mover.group)
           closed_racks_[other].insert(plan.steps.back().move.destination_rack());
@@ -252,6 +254,11 @@ class Planner {
           core_bytes_of(file, drain_.gang());
       if (file.is_written()) mover.disk_bytes += file.allocated_bytes();
     }
+    mover.rank = cluster_.rank(definition, drain_);
+    if (const std::string& name = definition.libvirt().name(); !name.empty()) {
+      const auto [first, is_new] = first_of_name_.try_emplace(name, problem_.movers.size());
+      if (!is_new) mover.namesakes = problem_.movers[first->second].namesakes = first->second;
+    }
     problem_.movers.push_back(std::move(mover));
     nova_.add_to(problem_, to_.hosts, guest);
     movers_.add(waiting.guest);
@@ -309,7 +316,7 @@ class Planner {
     const Fit& fit = *fit_of_mover_[number];
     Plan::Step step{begin_move(number)};
     step.may_fit_later = guests_are_starting_;
-    bool crowded_by_group = false;
+    bool crowded_by_group = false, crowded_by_name = false;
     std::vector<int> roomy;
     std::map<std::string, Names> held_up;  // those, by cause
     for (const auto& [host, room] : to_.candidates) {
@@ -317,6 +324,10 @@ class Planner {
       if (!room.free_pools.has_room_for(mover.memory, mover.huge)) continue;
       if (has(room.groups, mover.group) || closed_racks_[number].contains(room.rack)) {
         crowded_by_group = true;
+        continue;
+      }
+      if (value_at(with_namesake_, mover.namesakes).contains(host)) {
+        crowded_by_name = true;
         continue;
       }
       roomy.push_back(to_.hosts.find(host));
@@ -336,6 +347,8 @@ class Planner {
       step.move.set_refused(
           fmt::format("no permitted rack has {} uncordoned hosts to keep replicas of its image",
                       drain_.gang().copies()));
+    } else if (crowded_by_name) {
+      step.move.set_refused("every host that could take it gets another domain of its name");
     } else if (crowded_by_group) {
       step.move.set_refused(
           fmt::format("every host with room for it {}has a guest of its group, {}{}",
@@ -384,12 +397,14 @@ class Planner {
   Destinations to_{cluster_, survey_, request_, problem_};
   NovaLimits nova_{cluster_, drain_};
   Numbering sources_, movers_, files_;
-  Names unreachable_, unlisted_;  // of the permitted hosts
+  std::map<std::string, int> first_of_name_;  // the first mover that has each name in libvirt
+  Names unreachable_, unlisted_;              // of the permitted hosts
   std::vector<Plan::Step> unfit_;
   std::map<std::tuple<std::string, std::optional<NeedAnswers::Key>, bool>, Fit> fits_;
   const Fit fits_anywhere_{};
   std::vector<const Fit*> fit_of_mover_;
   std::vector<Names> closed_racks_;      // by mover: those that others of its group have or get
+  std::map<int, Names> with_namesake_;   // by Mover::namesakes: the hosts that get one
   std::optional<Names> unlisted_racks_;  // any group may have a guest there
   uint32_t unsurveyed_ = 0;
 };

@@ -141,6 +141,7 @@ std::vector<api::Vm> describe_missing(const ClusterView& cluster,
     if (!is_down && !cluster.racks.live(host)) vm.set_note(host + " does not answer");
     vm.set_last_error(text);
     vm.set_memory_bytes(domain.memory_bytes());
+    vm.set_vcpus(domain.vcpus());
     vm.set_tenant(domain.tenant());
     vm.set_group(domain.group());
   }

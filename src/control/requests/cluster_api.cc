@@ -103,6 +103,22 @@ void add_rack(const ClusterView& cluster, const std::string& name, const Names& 
   }
 }
 
+// The records have each domain on one host only.
+void add_second_copies(const ClusterView& cluster, api::Status& status) {
+  for (const auto& [name, hosts] : cluster.inventory.doubled()) {
+    status.add_doubled_guests(name);
+    const proto::GuestRecord* guest = cluster.records.guest(name);
+    for (api::HostStatus& host : *status.mutable_hosts()) {
+      if (guest == nullptr || host.name() == guest->owner() || !hosts.contains(host.name()))
+        continue;
+      host.set_guests(host.guests() + 1);
+      host.set_used_bytes(host.used_bytes() + guest->definition().memory_bytes());
+      for (api::RackStatus& rack : *status.mutable_racks())
+        rack.set_guests(rack.guests() + (rack.name() == host.rack()));
+    }
+  }
+}
+
 // A hold that its owner repeats is taken again only to stop an older request from lifting it.
 Task<> take_cordons(Reconciler& reconciler, Names places, std::string actor, std::string reason) {
   ClusterView& cluster = reconciler.cluster;
@@ -338,8 +354,7 @@ Task<api::Status> ClusterApi::status() {
     host.set_guests_down(value_at(down, host.name()));
   for (const auto& [state, guests] : count_states(reconciler->cluster))
     (*status.mutable_guests())[state] = guests;
-  for (const auto& [guest, hosts] : reconciler->cluster.inventory.doubled())
-    status.add_doubled_guests(guest);
+  add_second_copies(reconciler->cluster, status);
   for (const auto& [guest, trouble] : find_troubles(reconciler->cluster))
     status.add_unsettled_guests(guest);
   *status.mutable_images() = reconciler->images.health();

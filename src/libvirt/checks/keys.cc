@@ -70,7 +70,8 @@ std::set<std::string> key_needs_of(virConnectPtr connection, pugi::xml_node defi
     if (!value) {
       throw Error(Error::kConflict,
                   "its next boot uses the secret {:.100}, which is private and in no file, so it "
-                  "cannot be compared; define it with ephemeral='no', or start the domain with it",
+                  "cannot be compared; set its value if it has none, define it with "
+                  "ephemeral='no' if it is ephemeral, or start the domain with it",
                   name);
     }
     if (!value->empty()) needs.insert(fmt::format("key {} {}", fingerprint(*value, name), name));

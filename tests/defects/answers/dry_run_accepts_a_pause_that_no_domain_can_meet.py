@@ -1,9 +1,6 @@
 """The dry run passes `--max-pause 5ms`, although libvirt and QEMU need longer for any domain. The
 drain then stops the domain in vain. Control: the limit is 1 ms."""
 
-# Open: nothing predicts the work of libvirt and QEMU in a pause.
-# Breaks: E10
-
 from fleet_lab import WITH_TRIGGER, judge, site
 
 

@@ -1,11 +1,6 @@
 """Two hosts of r01 each run a domain called `web`. Of the two hosts of r02, one has a `web` already.
 So one of them must stay, and the dry run and the doctor must say so. With `control`, the names differ."""
 
-# Open: a plan does not count the names that it gives to a host.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E10
-
 import sys
 from common import attempt
 from harness import wait_for

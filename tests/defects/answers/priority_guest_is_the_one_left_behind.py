@@ -1,11 +1,6 @@
 """r01 must be emptied at once, and the rest of the fleet has room for only some of its guests. `db` has priority 100, and is the
 smallest. The drain gives all the room to guests of priority 0, and refuses `db`. Control: there is room for all."""
 
-# Open: a priority orders the moves, and has no part in placement.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E12
-
 from domains import xml
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 

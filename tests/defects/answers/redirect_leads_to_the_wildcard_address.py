@@ -2,11 +2,6 @@
 that, or the others redirect to an address of the coordinator. The redirect is only read, and never followed.
 With `control`, the addresses stay as they are."""
 
-# Open: the API's address is advertised as it is written.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: F10
-
 import sys
 import subprocess
 import tomllib

@@ -3,11 +3,6 @@ and exits with 3. The manual says: "Repeat it once you have made room". But the 
 The repeat does not bring `db` home. With the argument `two`, the host was drained twice, and the repeat even exits with 0.
 Control: only 5 other drains pass."""
 
-# Open: a drain is kept only while its cordon lasts.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E4
-
 import sys
 from domain_site import is_only_on
 from domains import xml

@@ -2,11 +2,6 @@
 `uncordon r01 --return` then exits with 0 and says "Every guest is on r01", while a guest that left after the backup runs in r02.
 Control: the backup is taken after the drain."""
 
-# Open: a backup lacks the moves that came after it.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E4
-
 from domain_site import CONTROL, accept, back_up, is_only_on, restore, slow_arrival
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 

@@ -2,11 +2,6 @@
 `db` runs again long before the return ends, is not brought back, and the command exits with 0.
 Its help says: "the exit status is 3 if a guest that runs could not be returned". Control: `db` is not restarted."""
 
-# Open: a route's source is fixed at the request.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E4
-
 from domain_site import slow_arrival
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 

@@ -2,11 +2,6 @@
 The first command then exits with 0, which its help explains as "all are there".
 With the argument `stop`, the owner stops `quick` in place of that. Control: nobody touches `quick`."""
 
-# Open: a guest whose move has committed is not looked at again.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E4
-
 import sys
 from domain_site import is_only_on, slow_arrival
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for

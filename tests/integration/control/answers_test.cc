@@ -3,6 +3,7 @@
 
 #include "control/coordinator/reconciler.h"
 #include "control/drain/report.h"
+#include "control/requests/vm_queries.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -434,6 +435,11 @@ TEST_F(AnswersTest, AReportBlamesNoFaultForACommittedMove) {
     const api::Drain ended = co_await drain("r1-h01");
     const api::Report report = drain_api().report(ended.id());
     EXPECT_EQ(report.moves().rbegin()->abort_cause(), proto::MoveRecord::NOT_ABORTED);
+    EXPECT_EQ(details_of(coordinator().reconciler()->cluster, report.moves().rbegin()->guest())
+                  .moves()
+                  .rbegin()
+                  ->abort_cause(),
+              proto::MoveRecord::NOT_ABORTED);
   });
 }
 

@@ -227,6 +227,12 @@ TEST_F(DomainsTest, NoOtherHostCanRenameOrHideADomainThatIsLeaving) {
     co_await eventually([&] { return !vm().last_error().empty(); });
     EXPECT_THAT(vm().last_error(), HasSubstr("runs on both r1-h02 and r2-h02"));
     EXPECT_THAT((co_await cluster_api().status()).doubled_guests(), ElementsAre("web"));
+    const api::Status status = co_await cluster_api().status();
+    for (const auto& [host, guests] : {std::pair(kDestination, 1), std::pair(kThird, 5)}) {
+      const auto found = std::ranges::find(status.hosts(), host, &api::HostStatus::name);
+      EXPECT_EQ(found->guests(), guests);
+      EXPECT_EQ(found->used_bytes(), guests * kGuest);
+    }
     co_await eventually([&] { return events("doubled") == 1; });
   });
 }

@@ -64,6 +64,17 @@ class LossesTest : public DomainsTest {
   inline static const std::string kOther = "r3-h03";
 };
 
+TEST_F(LossesTest, ALostDomainKeepsItsSize) {
+  test([&]() -> Task<> {
+    racks_->start_domain(kSource, "db", 2, kGuest).set_vcpus(4);
+    co_await stored(2);
+    co_await lose(kSource);
+    co_await eventually([&] { return vm("db").state() == "stopped"; });
+    EXPECT_EQ(vm("db").vcpus(), 4);
+    EXPECT_EQ(vm("db").memory_bytes(), kGuest);
+  });
+}
+
 TEST_F(LossesTest, ANewCoordinatorNamesADomainThatItHasNeverSeen) {
   test([&]() -> Task<> {
     const api::Drain started = co_await start_without_moves();

@@ -67,6 +67,28 @@ TEST_F(RestoredStoreTest, ASilentHostIsNotSafeByWhatWasSaidBeforeAllMembersResta
   });
 }
 
+TEST_F(RestoredStoreTest, AReturnVouchesOnlyForAHostThatTheBackupHasAsEmptied) {
+  test([&]() -> Task<> {
+    co_await drain(kSource, "r2");
+    co_await drain("r1-h01", "r2");
+    co_await cordon("r1-h01", false);  // it may have been drained again after the backup
+    co_await restore();
+    co_await accept();
+    for (const std::string& host : {kSource, std::string("r1-h01")}) {
+      api::DrainRequest back;
+      back.add_return_to(host);
+      EXPECT_EQ((co_await drain_api().plan_drain(back, "ada")).gone_size(), host != kSource);
+      const api::Drain done = co_await finish(co_await start(back));
+      EXPECT_EQ(done.moves().committed(), host == kSource ? 1 : 4);
+      EXPECT_EQ(done.result() == proto::DrainRecord::DRAINED, host == kSource);
+    }
+    co_await drain("r1-h01", "r2");
+    api::DrainRequest back;
+    back.add_return_to("r1-h01");
+    EXPECT_EQ((co_await finish(co_await start(back))).result(), proto::DrainRecord::DRAINED);
+  });
+}
+
 TEST_F(RestoredStoreTest, NothingIsSafeUntilItIsAcceptedThoughNoHostDisputesIt) {
   test([&]() -> Task<> {
     const api::Drain done = co_await drain("r3", "r2");

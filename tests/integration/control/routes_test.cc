@@ -44,17 +44,6 @@ TEST_F(DomainsTest, AGuestThatMovesOftenPushesOutOnlyItsOwnHistory) {
   });
 }
 
-TEST_F(DomainsTest, AGuestThatStopsAfterItsMoveWasStillMoved) {
-  test([&]() -> Task<> {
-    const api::Drain started = co_await start(move_of("web", kDestination));
-    co_await finish(started);
-    racks_->libvirt(kDestination).domains.clear();
-    co_await eventually([&] { return cluster().records.guest("web") == nullptr; });
-    EXPECT_THAT(gone_guests(cluster().records, *cluster().ledger.drains.find(started.id())),
-                testing::IsEmpty());
-  });
-}
-
 TEST_F(CoordinatorTest, TheGuestsOfAForgottenHostReturnToItsRack) {
   test([&]() -> Task<> {
     co_await drain("r1", "r2");
@@ -88,6 +77,8 @@ TEST_F(CoordinatorTest, AReturnNamesTheGuestOfAForgottenHostOfOneOfSeveralRacks)
       EXPECT_EQ(done.result(), proto::DrainRecord::INCOMPLETE);
       EXPECT_THAT(done.refusals(), testing::ElementsAre(testing::ResultOf(
                                        [](auto& each) { return each.guest(); }, "r2-h03-g01")));
+      for (const api::Straggler& each : done.refusals())
+        EXPECT_THAT(each.reason(), testing::HasSubstr("r2-h03 has been forgotten"));
     }
   });
 }

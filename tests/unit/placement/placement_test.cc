@@ -465,5 +465,25 @@ TEST_F(PlacementTest, LocalFilesCountAndABaseOnlyOnceAndStagedOnesNotAtAll) {
   EXPECT_NEAR(solve().seconds, 100, 1);
 }
 
+TEST_F(PlacementTest, TheLowestRanksStayBehindIfRoomIsShort) {
+  const int source = add_rack();
+  add_rack(2, 4 * kGuest);
+  add_movers(source, 2, kLoner, 4 * kGuest);
+  add_movers(source, 3, kLoner);
+  for (const auto& [mover, rank] : {std::pair(0, 0), {1, 1}, {2, 100}, {3, 100}, {4, -1}})
+    problem_.movers[mover].rank = rank;
+  EXPECT_EQ(solve().unplaced, std::vector{0});
+}
+
+TEST_F(PlacementTest, NoHostGetsTwoNamesakes) {
+  const int source = add_rack();
+  add_rack(2, 8 * kGuest);
+  add_movers(source, 4, kWeb);
+  for (int mover = 0; mover < 3; ++mover) problem_.movers[mover].namesakes = 0;
+  const Placement placement = solve();
+  ASSERT_EQ(placement.unplaced.size(), 1);
+  EXPECT_LT(placement.unplaced[0], 3);
+}
+
 }  // namespace
 }  // namespace gangway::placement

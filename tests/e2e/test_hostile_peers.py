@@ -108,16 +108,26 @@ def ticket_keys_of(lab, host, gang, guest):
     return {name: key for name, key in [*keys.items(), (move.destination, move.ticket_key)] if key}
 
 
+def all_listed_by(peer, gang, view, shards=1024):
+    """What it lists of that many shards: for the gang, and of its running guests."""
+    question = {"view": view.id, "shards": range(shards)}
+    contents, _ = peer.call("ListShards", "ShardContents", gang=gang.id, **question)
+    key = xxh3(b"%d" % gang.fingerprint_bytes, gang.secret)  # as SharedResidents::key_of makes it
+    running, _ = peer.call("ListShards", "ShardContents", residents=key, **question)
+    running.shards = contents.shards = min(running.shards, contents.shards)
+    contents.MergeFrom(running)
+    return contents
+
+
 def listing_of(lab, thief, holder, gang, shards):
     """What the holder lists of that many shards to any host of r02, and the gang's terms."""
 
     def collect():
         member = join(lab, thief, "r02")
         view = member.heard["RackView"]
-        question = {"gang": gang, "view": view.id, "shards": range(shards)}
-        with contextlib.suppress(Refusal):
-            contents, _ = Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)
-            return contents, view.gangs[0]
+        for terms in (each for each in view.gangs if each.id == gang):
+            with contextlib.suppress(Refusal):
+                return all_listed_by(Peer(lab, thief, holder), terms, view, shards), terms
 
     return wait_for(collect)
 

@@ -13,15 +13,14 @@ from common import ask, lab_up
 from harness import scenario, vms, wait_for
 from hostile_source import Source
 from peer import Peer, Refusal, message_types
-from test_hostile_peers import STILL
+from test_hostile_peers import STILL, all_listed_by
 
 
 def fingerprints_at(lab, victim, asker, gang):
     """None while the two hosts have different views of their rack."""
-    question = {"gang": gang.id, "view": asker.member.heard["RackView"].id, "shards": range(1024)}
     peer = Peer(lab, asker.name, victim)
     try:
-        return list(peer.call("ListShards", "ShardContents", **question)[0].resident)
+        return list(all_listed_by(peer, gang, asker.member.heard["RackView"]).resident)
     except Refusal as refusal:
         if "another view" not in str(refusal):
             raise

@@ -189,12 +189,12 @@ void ProcessMemory::copy(bool writes, std::span<const PageNumber> pages, Bytes h
 }
 
 // Reading a hole of shared memory would allocate it, which a guest's memory limit may not allow. So
-// this asks the file that is mapped now. tmpfs takes a page in swap for data.
-void ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> found) const {
-  if (std::ranges::count(found, Residence::kElsewhere) == 0) return;
+// this asks the file that is mapped now. tmpfs takes a page in swap for data. Returns false if
+// the file cannot tell.
+bool ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> found) const {
   const Block& block = blocks_[run.block];
   const File file = open_mapped(process_, block.address, block.address + block.bytes);
-  if (!is_on(TMPFS_MAGIC, file)) return;
+  if (!is_on(TMPFS_MAGIC, file)) return false;
   off_t next_data = -1;
   for (size_t i = 0; i < found.size(); ++i) {
     if (found[i] != Residence::kElsewhere) continue;
@@ -202,6 +202,21 @@ void ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> foun
     if (next_data < offset) next_data = ::lseek(file.descriptor(), offset, SEEK_DATA);
     if (next_data < 0 && errno == ENXIO) next_data = block.bytes;
     if (offset < next_data) found[i] = Residence::kHole;
+  }
+  return true;
+}
+
+// The page tables alone are no evidence. A file may have what is not mapped, and a huge page looks
+// unmapped while the kernel migrates it. Nor is the hypervisor's word alone: a destination's calls
+// all memory unplugged until it has loaded the devices.
+void ProcessMemory::find_unplugged(const Run& run, std::span<const uint8_t> states,
+                                   std::span<Residence> found) const {
+  if (!unplugged_ || std::ranges::count(states, 0) == 0) return;
+  for (const Block& range : unplugged_(run.part)) {
+    const size_t first = (range.address - run.part.address) / kPageSize;
+    for (size_t i = first; i < first + range.bytes / kPageSize; ++i) {
+      if (states[i] == 0) found[i] = Residence::kHole;
+    }
   }
 }
 
@@ -215,7 +230,9 @@ std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> page
       if (states[i] == Pagemap::kPresent) part[i] = Residence::kResident;
       if (states[i] == 0 && is_anonymous_[run.block]) part[i] = Residence::kHole;
     }
-    if (is_shared_file_[run.block]) find_holes_in_file(run, part);
+    if (is_anonymous_[run.block] || std::ranges::count(part, Residence::kElsewhere) == 0) continue;
+    if (!is_shared_file_[run.block] || !find_holes_in_file(run, part))
+      find_unplugged(run, states, part);
   }
   return found;
 }
@@ -234,25 +251,39 @@ bool ProcessMemory::visit_parts(PageRange range, const auto& visit) const {
   return true;
 }
 
-// The length of the hole with which the part begins, if the kernel can tell without a word for each
-// page. It then skips whole page tables that do not exist.
-std::optional<uint64_t> ProcessMemory::bytes_of_hole(Block part, size_t block) const {
+// The length for which the part has no memory of its own, if the kernel can tell without a word for
+// each page. It then skips whole page tables that do not exist.
+std::optional<uint64_t> ProcessMemory::bytes_unmapped(Block part) const {
   constexpr Pagemap::Query kOwnMemory = {.inverted = Pagemap::kZeroPage,
                                          .all = Pagemap::kZeroPage,
                                          .any = Pagemap::kPresent | Pagemap::kSwapped,
                                          .returned = Pagemap::kPresent,
                                          .stops_at_first = true};
   uint64_t bytes = part.bytes;
-  if (is_anonymous_[block]) {
-    const auto note = [&](const Pagemap::Region& region) { bytes = region.begin - part.address; };
-    if (!pagemap_.scan(part.address, part.address + part.bytes, kOwnMemory, note))
-      return std::nullopt;
-    throw_if_gone();
-    return bytes;
-  }
+  const auto note = [&](const Pagemap::Region& region) { bytes = region.begin - part.address; };
+  if (!pagemap_.scan(part.address, part.address + part.bytes, kOwnMemory, note))
+    return std::nullopt;
+  throw_if_gone();
+  return bytes;
+}
+
+// As find_unplugged(). hugetlbfs is not scanned: see why_untrackable().
+std::optional<uint64_t> ProcessMemory::bytes_of_unplugged_hole(Block part) const {
+  if (!unplugged_ || pagemap_.states(part.address, 1)[0] != 0 ||
+      unplugged_({part.address, kPageSize}).empty())
+    return 0;
+  if (is_hugetlb_) return std::nullopt;
+  const std::vector<Block> ranges = unplugged_(part);
+  return !ranges.empty() && ranges[0].address == part.address ? bytes_unmapped(ranges[0]) : 0;
+}
+
+// The length of the hole with which the part begins. Nothing if each page must be looked at.
+std::optional<uint64_t> ProcessMemory::bytes_of_hole(Block part, size_t block) const {
+  if (is_anonymous_[block]) return bytes_unmapped(part);
+  const uint64_t bytes = part.bytes;
   const Block& whole = blocks_[block];
   const File file = open_mapped(process_, whole.address, whole.address + whole.bytes);
-  if (!is_shared_file_[block] || !is_on(TMPFS_MAGIC, file)) return 0;
+  if (!is_shared_file_[block] || !is_on(TMPFS_MAGIC, file)) return bytes_of_unplugged_hole(part);
   const auto offset = static_cast<off_t>(part.address - whole.address);
   const off_t data = ::lseek(file.descriptor(), offset, SEEK_DATA);
   if (data < 0) return errno == ENXIO ? bytes : 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "guest/process/dirty_log.h"
@@ -23,6 +24,11 @@ class ProcessMemory final : public Memory {
 
   const Process& process() const { return process_; }
   const std::vector<Block>& blocks() const { return blocks_; }
+
+  // Lists the ranges of a part of one block that the hypervisor has taken from the guest, in order.
+  // Their pages count as holes unless they are mapped. Set it before any other thread calls.
+  using Unplugged = std::function<std::vector<Block>(Block part)>;
+  void set_unplugged(Unplugged unplugged) { unplugged_ = std::move(unplugged); }
 
   size_t pages() const override { return pages_; }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
@@ -53,7 +59,11 @@ class ProcessMemory final : public Memory {
   std::vector<Run> runs_of(std::span<const PageNumber> pages) const;
   bool visit_parts(PageRange range, const auto& visit) const;
   std::optional<uint64_t> bytes_of_hole(Block part, size_t block) const;
-  void find_holes_in_file(const Run& run, std::span<Residence> found) const;
+  std::optional<uint64_t> bytes_unmapped(Block part) const;
+  std::optional<uint64_t> bytes_of_unplugged_hole(Block part) const;
+  bool find_holes_in_file(const Run& run, std::span<Residence> found) const;
+  void find_unplugged(const Run& run, std::span<const uint8_t> states,
+                      std::span<Residence> found) const;
   bool has_merged_pages() const;
   void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
   Doubt why_untrackable() const;
@@ -70,6 +80,7 @@ class ProcessMemory final : public Memory {
   mutable std::vector<std::atomic<bool>> is_anonymous_;    // and private; for each block
   mutable std::vector<std::atomic<bool>> is_shared_file_;  // one mapping, from its start
   std::atomic<bool> is_hugetlb_ = false;
+  Unplugged unplugged_;
   mutable std::atomic<std::shared_ptr<const NumaSetting>> numa_;  // null on a host with one node
 
   std::unique_ptr<DirtyLog> dirty_log_;

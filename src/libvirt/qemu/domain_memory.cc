@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "libvirt/qemu/virtio_mem.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -37,7 +38,10 @@ DomainMemory::DomainMemory(guest::ProcessMemory& large, const Path& file)
     : large_(large),
       first_(large.pages()),
       annex_(File::open(file, O_RDWR | O_CREAT)),
-      written_(read_annex_pages(file)) {}
+      written_(read_annex_pages(file)) {
+  large.set_unplugged(
+      std::bind_front(&VirtioMemDevices::unplugged_in, std::make_shared<VirtioMemDevices>(large)));
+}
 
 void DomainMemory::fill_annex(const SmallBlocks& blocks) {
   const std::string zeros(kPageSize, 0);

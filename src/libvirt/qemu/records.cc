@@ -120,6 +120,20 @@ LargeBlocks QemuRecords::list_large_blocks() const {
   return blocks;
 }
 
+std::vector<QemuRecords::Region> QemuRecords::list_regions() const {
+  std::vector<Region> regions;
+  uint64_t record = largest_block_;
+  for (const QemuRamBlock& block : list_from<QemuRamBlock>(largest_block_)) {
+    // That is the last of the fields that QemuRamBlock leaves out.
+    const auto region =
+        heap_.value_at<uint64_t>(record + QemuRamBlock::kBytesBefore - sizeof(uint64_t));
+    if (block.bytes > kMaxSmallBlockBytes && region)
+      regions.push_back({{block.address, block.bytes}, *region});
+    record = block.next;
+  }
+  return regions;
+}
+
 std::vector<std::string> QemuRecords::devices() const {
   std::vector<std::string> names;
   for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_))
@@ -132,6 +146,14 @@ std::optional<uint64_t> QemuRecords::find_device(std::string_view name) const {
     if (saver.name() == name) return saver.device;
   }
   return std::nullopt;
+}
+
+std::vector<uint64_t> QemuRecords::find_devices(std::string_view type) const {
+  std::vector<uint64_t> devices;
+  for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_)) {
+    if (saver.name().substr(saver.name().rfind('/') + 1) == type) devices.push_back(saver.device);
+  }
+  return devices;
 }
 
 // Of those with handlers, "slirp" is saved all the same. The two of disks are idle unless libvirt

@@ -19,12 +19,18 @@ class QemuRecords {
 
   SmallBlocks read_small_blocks() const;  // all that migrate
   LargeBlocks list_large_blocks() const;  // likewise
+  struct Region {
+    guest::Block ram;
+    uint64_t address;  // of its MemoryRegion in QEMU
+  };
+  std::vector<Region> list_regions() const;  // of the large blocks
   // For a QEMU that waits for its stream. Writes those of `blocks` that it has in the same size,
   // and returns their names. That is many times faster than a stream through libvirtd.
   std::set<std::string> write_small_blocks(const SmallBlocks& blocks) const;
   // The names under which QEMU would save the devices that can be unplugged, and some others.
   std::vector<std::string> devices() const;
   std::optional<uint64_t> find_device(std::string_view name) const;  // its address in QEMU
+  std::vector<uint64_t> find_devices(std::string_view type) const;   // likewise, on any bus
   // The name of a device that sends its state while the guest runs, which DeviceSave would leave
   // out. Empty if there is none.
   std::string find_unsaved_device() const;

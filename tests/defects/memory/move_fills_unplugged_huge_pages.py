@@ -6,7 +6,6 @@ Like tests/e2e/test_domain_huge_pages.py, it enlarges the machine's pool while i
 a mount of its own. In the control the domain has no such device.
 """
 
-# Open: a hole in hugetlbfs is read, which allocates it.
 # Slow: CI has no time for more labs that are expected to fail.
 
 # Breaks: E10

@@ -4,7 +4,6 @@
 In the control the memfd is shared.
 """
 
-# Open: a hole in a private mapping of a file is read, which allocates it.
 # Slow: CI has no time for more labs that are expected to fail.
 
 # Breaks: E10

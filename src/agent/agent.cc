@@ -118,8 +118,7 @@ void Agent::route(net::Router& router) {
   move::Precopy::route(router);
   if (domains_) {
     disks_->route(router, moves_.is_ready);
-    domains_->on_new_hints([this] { disks_->parts().note_new_hints(); });
-    domains_->on_work([this](const std::string& guest) { disks_->parts().note_work(guest); });
+    domains_->set_disks(disks_->parts());
     definitions_.emplace(move_host_, reconciler_, domains_->moves(), *disks_)
         .route(router, moves_.is_ready);
   }

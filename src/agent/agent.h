@@ -75,7 +75,9 @@ class Agent {
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
                               domains_ ? &domains_->moves() : nullptr};
   const std::unique_ptr<LocalDisks> disks_ =  // likewise
-      domains_ ? std::make_unique<LocalDisks>(move_host_, *settings_.libvirt, dedup_) : nullptr;
+      domains_
+          ? std::make_unique<LocalDisks>(move_host_, *settings_.libvirt, dedup_, settings_.run_dir)
+          : nullptr;
   Moves moves_{move_host_,  vault_,      dedup_,
                guests_,     reconciler_, domains_ ? &domains_->moves() : nullptr,
                disks_.get()};

@@ -23,6 +23,7 @@ class WriteTracker {
   virtual Changes look(bool is_last) = 0;
   // After that: whether some of it holds nothing of the disk. Writes to such a part may go unseen.
   virtual bool has_unused_part(Extent extent) = 0;
+  virtual bool is_qcow2() const { return false; }  // only such a file has unused parts
 };
 
 }  // namespace gangway::disks

@@ -92,6 +92,7 @@ class DomainHost {
     // nobody could ever resume it, or Vmm::finish_arrival() has failed, or Vmm::forbid_resume() has
     // succeeded. This outlasts its process, the daemon and run_dir.
     bool never_ran = false;
+    bool may_start = false;  // see permit_starts()
   };
   virtual State state_of(const proto::LibvirtDomain& domain, const Path& directory) = 0;
 
@@ -206,6 +207,9 @@ class DomainHost {
   // Makes libvirt refuse to start, restore or receive any domain whose UUID names a file in
   // moves_dir(). This costs little if the hook is in place.
   virtual void install_hook() = 0;
+  // While a permit stands, the hook disregards that domain's present move file. It outlasts the
+  // daemon, but not the boot. The call does not ask libvirtd.
+  virtual void permit_starts(const std::string& /*uuid*/, bool /*is_permitted*/) {}
   // While a ban stands, the hook refuses to start any domain, and gives `reason`. It outlasts the
   // daemon, but not the boot. An empty reason lifts it. Neither call asks libvirtd.
   virtual void ban_starts(const std::string& /*reason*/) {}

@@ -10,26 +10,28 @@ constexpr int kMaxPauseReports = 30;
 constexpr char kOwedCheck[] = "owed-check";  // has an UncommittedMove
 
 Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecord record,
-                           std::shared_ptr<guest::LocalGuest> paused) {
+                           std::shared_ptr<guest::LocalGuest> paused,
+                           std::optional<uint64_t> on_disks) {
   const std::string& guest = record.definition().name();
   const proto::UncommittedMove& move = record.uncommitted();
-  if (move.move().source_check() != proto::MoveRecord::NO_CHECK) co_return;
+  if (move.move().source_check() != proto::MoveRecord::NO_CHECK && !on_disks) co_return;
   const bool can_check = paused && move.device_state_digest().size() == sizeof(page::Digest);
   proto::ChangeGuest change =
       ledger::checked_request(guest, MoveId{move.move().id()},
                               can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
   const bool differs = can_check && !co_await matches_root(*paused, move);
-  // The daemon's end has taken the tracking that could tell harmless writes from others, and the
-  // digests of local disks.
-  if (differs ? paused->vmm().departure().writes_after_saving()
-              : record.definition().libvirt().has_local_disks()) {
-    change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
-  } else if (differs) {
+  // The daemon's end has taken the tracking that could tell harmless writes from others.
+  const bool is_unknown = differs && paused->vmm().departure().writes_after_saving();
+  uint64_t pages = on_disks.value_or(0);
+  if (differs && !is_unknown) {
     spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
                   guest);
-    // A root does not tell how many pages differ.
-    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
+    ++pages;  // a root does not tell how many differ
   }
+  if (is_unknown || (!differs && !on_disks && record.definition().libvirt().has_local_disks()))
+    change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
+  if (pages > 0)
+    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(pages);
   co_await ledger.retry_until_answered(change);
 }
 
@@ -52,7 +54,8 @@ void forget_owed_check(const Path& directory) {
 }
 
 Task<> make_owed_check(ledger::FencedLedgerClient& ledger,
-                       std::shared_ptr<guest::LocalGuest> paused, Path directory) {
+                       std::shared_ptr<guest::LocalGuest> paused, Path directory,
+                       std::optional<uint64_t> on_disks) {
   if (!std::filesystem::exists(directory / kOwedCheck) || !paused->vmm().is_alive()) co_return;
   proto::GuestRecord record;
   *record.mutable_definition() = paused->definition();
@@ -60,7 +63,7 @@ Task<> make_owed_check(ledger::FencedLedgerClient& ledger,
   // The note may be of an aborted move, after which the guest ran on.
   const auto pause = PauseNote::read(directory);
   if (pause && pause->move == record.uncommitted().move().id() && pause->ended == Time::max())
-    co_await check_after_restart(ledger, record, paused);
+    co_await check_after_restart(ledger, record, paused, on_disks);
   forget_owed_check(directory);
 }
 

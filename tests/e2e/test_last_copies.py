@@ -1,6 +1,5 @@
 """No copy of a local disk goes while it may be the last, and no stale one gets the disk's name."""
 
-import json
 import subprocess
 
 import libvirt
@@ -138,16 +137,6 @@ def test_a_template_stays_while_a_move_hides_its_clone(lab):
     assert (
         "is used by the domain db" in fleet.move("r01", "--dry-run", status=3)["template"]["reason"]
     )
-
-
-def test_a_source_that_has_restarted_does_not_claim_to_have_checked_the_disks(lab):
-    fleet = RunningFleet(lab)
-    drain, released = fleet.drain_until("handed over")
-    fleet.restart([SOURCE])
-    released.set()
-    drain.wait(300)
-    report = json.loads(lab.gangway("drains", "report", "--json").stdout)
-    assert report["moves"][-1]["source_check"] == "SKIPPED"
 
 
 def test_the_lock_manager_is_no_writer(lab):

@@ -9,8 +9,8 @@ namespace gangway::agent {
 // only.
 class LocalDisks {
  public:
-  LocalDisks(move::Host& host, guest::DomainHost& domains, dedup::Service& dedup)
-      : parts_(host, domains), arrivals_{parts_, dedup} {}
+  LocalDisks(move::Host& host, guest::DomainHost& domains, dedup::Service& dedup, Path run_dir)
+      : parts_(host, domains, std::move(run_dir)), arrivals_{parts_, dedup} {}
 
   void route(net::Router& router, const bool& is_ready);  // as in Moves
   DiskParts& parts() { return parts_; }

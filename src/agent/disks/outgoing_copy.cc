@@ -1,5 +1,6 @@
 #include "agent/disks/outgoing_copy.h"
 
+#include "agent/disks/left_disks.h"
 #include "base/cpu_limiter.h"
 #include "dedup/resend_count.h"
 
@@ -122,7 +123,10 @@ Task<OutgoingCopy::Sent> OutgoingCopy::send(disks::Extents extents, Priority pri
   co_await parts_.on_disk(look, priority);
 
   const uint64_t earlier_size = std::exchange(size_, size);
-  if (size < earlier_size) table_.truncate(size);
+  if (size < earlier_size) {
+    note_changed({size / kChunkBytes, disks::chunks_for(earlier_size)});
+    table_.truncate(size);
+  }
   Sent sent;
   TaskGroup both;
   if (root_) std::erase_if(holes, [&](auto hole) { return table_.nonzero_in(hole).empty(); });
@@ -139,6 +143,14 @@ Task<proto::ChunksWritten> OutgoingCopy::make(const proto::OfferChunks& offer) {
   return link_->ask<proto::ChunksWritten>(offer);
 }
 
+void OutgoingCopy::note_changed(disks::Range range) {
+  if (!note_) return;
+  const uint64_t offset = range.first * kChunkBytes;
+  if (unnoted_.empty() || unnoted_.back().offset + unnoted_.back().bytes != offset)
+    unnoted_.push_back({offset, 0});
+  unnoted_.back().bytes += (range.end - range.first) * kChunkBytes;
+}
+
 proto::OfferChunks OutgoingCopy::new_offer(Priority priority) {
   proto::OfferChunks offer;
   offer.set_file(index_);
@@ -151,6 +163,7 @@ proto::OfferChunks OutgoingCopy::new_offer(Priority priority) {
 // Before the first seal they are offered even if the table lacks them: a hint may have data there.
 void OutgoingCopy::add_zeros(disks::Range range, proto::OfferChunks& offer) {
   if (root_ && table_.nonzero_in(range).empty()) return;
+  for (const disks::Range erased : table_.nonzero_in(range)) note_changed(erased);
   table_.erase(range);
   if (offer.zeros().empty() || offer.zeros().rbegin()->end() != range.first)
     offer.add_zeros()->set_first(range.first);
@@ -188,6 +201,7 @@ Task<> OutgoingCopy::send_batch(Chunks chunks, Priority priority, Sent& sent) {
       add_zeros({chunks[i], chunks[i] + 1}, offer);
     } else if (hashes[i].digest != table_.at(chunks[i])) {
       table_.set(chunks[i], hashes[i].digest);
+      note_changed({chunks[i], chunks[i] + 1});
       offer.add_chunks(chunks[i]);
       offer.mutable_digests()->append(as_text(hashes[i].digest.bytes));
       offered->places.push_back(i * kChunkBytes);
@@ -212,7 +226,13 @@ Task<> OutgoingCopy::send_batch(Chunks chunks, Priority priority, Sent& sent) {
 Task<page::Digest> OutgoingCopy::seal(Priority priority, bool even_if_unchanged) {
   link_->check_not_failed();
   if (root_ && !has_offered_ && !even_if_unchanged) co_return *root_;
-  const page::Digest root = co_await compute().run([this] { return table_.root(size_); }, priority);
+  const auto note_and_hash = [this] {
+    const disks::Ranges changed =
+        disks::chunks_touched_by(std::exchange(unnoted_, {}), disks::kLargestFile);
+    if (note_) note_->update(table_, changed, size_);
+    return table_.root(size_);
+  };
+  const page::Digest root = co_await compute().run(note_and_hash, priority);
   proto::SealCopy request;
   request.set_file(index_);
   request.set_root(std::string(as_text(root.bytes)));
@@ -227,11 +247,7 @@ Task<page::Digest> OutgoingCopy::seal(Priority priority, bool even_if_unchanged)
 Task<disks::Extents> OutgoingCopy::compare_frozen(std::function<void()> check_wanted) {
   const DiskParts::Content now =
       co_await parts_.read_all(link_->guest, file_, std::move(check_wanted));
-  disks::Extents differences =
-      co_await compute().run([&] { return disks::extents_of(table_.differences_from(now.table)); });
-  const auto [less, more] = std::minmax(size_, now.size);
-  if (less != more) differences.push_back({less, more - less});
-  co_return differences;
+  co_return co_await compute().run([&] { return differences(size_, table_, now); });
 }
 
 }  // namespace gangway::agent

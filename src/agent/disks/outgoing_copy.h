@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/disks/parts.h"
+#include "disks/sent_note.h"
 #include "rack/pacer.h"
 
 namespace gangway::agent {
@@ -56,6 +57,8 @@ class OutgoingCopy {
   int index() const { return index_; }  // in LibvirtDomain.local_files
   const disks::Place& place() const { return place_; }
   const disks::Original& file() const { return file_; }
+  // Before the first send(). Each seal then brings that note up to date.
+  void keep_note(Path path, bool is_qcow2) { note_.emplace(std::move(path), is_qcow2); }
 
   // Makes the copy equal to the file in these extents, which it reads after the call has begun. It
   // takes the file's size first, so growth need not be listed. Nothing crosses for a chunk that is
@@ -76,6 +79,7 @@ class OutgoingCopy {
   Task<Sent> send(disks::Extents extents, Priority priority, proto::AskGrant::Urgency urgency);
   Task<> send_zeros(disks::Ranges holes, Priority priority);
   Task<> send_batch(Chunks chunks, Priority priority, Sent& sent);
+  void note_changed(disks::Range range);
   proto::OfferChunks new_offer(Priority priority);
   Task<proto::ChunksWritten> make(const proto::OfferChunks& offer);
   void add_zeros(disks::Range range, proto::OfferChunks& offer);
@@ -89,6 +93,8 @@ class OutgoingCopy {
   disks::ChunkTable table_;               // of what has been offered
   std::optional<page::Digest> root_;      // of the last seal
   bool has_offered_ = false;              // since then
+  std::optional<disks::SentNote> note_;
+  disks::Extents unnoted_;  // where table_ has changed since then
 };
 
 }  // namespace gangway::agent

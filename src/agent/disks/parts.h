@@ -27,8 +27,11 @@ std::vector<page::Digest> unpack_digests(std::string_view packed);  // of at mos
 // What the copies of local files share on one host. It lives as long as the loop runs. Loop only.
 class DiskParts {
  public:
-  DiskParts(move::Host& host, guest::DomainHost& domains)
-      : host(host), libvirt(domains), directories(domains.disk_directories()) {}
+  DiskParts(move::Host& host, guest::DomainHost& domains, Path run_dir)
+      : host(host),
+        libvirt(domains),
+        directories(domains.disk_directories()),
+        run_dir(std::move(run_dir)) {}
 
   // Runs work that waits for a disk. A slow one must not take the threads that pauses need.
   template <typename Work>
@@ -75,6 +78,7 @@ class DiskParts {
   move::Host& host;
   Libvirt libvirt;
   const disks::Directories directories;
+  const Path run_dir;
   DiskQueue queue;
   // Of all moves, for their memory. A first copy's batch keeps its turn while a pause holds it
   // back.

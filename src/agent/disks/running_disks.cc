@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/rules/domain_moves.h"
-
 namespace gangway::agent {
 namespace {
 
@@ -14,7 +12,6 @@ constexpr Duration kRestWhilePauseIsNear = 10ms;
 constexpr Duration kShortRound = 1s;
 // A round that might be the last must not queue behind other moves, since the pause will not.
 constexpr uint64_t kMaxBytesInUrgentRound = 8 * kMiB;
-constexpr Duration kBetweenQuestions = 500ms;
 
 }  // namespace
 
@@ -25,8 +22,8 @@ RunningDisks::RunningDisks(DiskParts& parts, FileSender& files, guest::Departure
       files_(files),
       departure_(departure),
       guest_(order.guest()),
-      move_(MoveId{order.id()}),
       custody_(parts.directories, order.id(), domain),
+      left_(parts, order.guest(), MoveId{order.id()}, domain),
       fail_(std::move(fail)) {}
 
 Task<> RunningDisks::for_each_disk(std::function<Task<>(Disk&)> visit) {
@@ -40,6 +37,7 @@ Task<> RunningDisks::send() {
     disk.tracker = co_await parts_.on_disk(
         [&] { return departure_.track_disk(disk.copy->file().file(), disk.copy->place().path); });
     if (!disk.tracker) throw Error(Error::kInvalid, "its writes to local disks cannot be tracked");
+    disk.copy->keep_note(left_.note_of(disk.copy->index()), disk.tracker->is_qcow2());
     co_await disk.copy->send_all();
   }
   for (Duration before = Duration::max();;) {
@@ -139,39 +137,17 @@ Task<> RunningDisks::send_last_round(Time deadline) {
   if (!is_in_time) throw Error(Error::kFailed, "the last round of its local disks was late");
 }
 
-// A guest that comes back to this host must not wait for the reading.
 Task<uint64_t> RunningDisks::check() {
   hold_.reset();
-  bool has_returned = false;
-  const auto ask = [&]() -> Task<Duration> {
-    ledger::FencedLedgerClient& ledger = parts_.host.ledger;
-    std::optional<proto::GuestRecord> record;
-    co_await try_await(ledger.confirm(guest_, move_), record);
-    has_returned = ledger::verdict_of(record, ledger.self().host, move_) == ledger::Verdict::kWon;
-    co_return kBetweenQuestions;
-  };
-  const auto check_wanted = [&] {
-    if (has_returned) throw Error(Error::kConflict, "the guest has come back");
-  };
-  uint64_t differing = 0;
-  const auto error = co_await try_await(with_periodic(
-      for_each_disk([&](Disk& disk) { return compare(disk, check_wanted, differing); }), ask));
-  if (has_returned || (!error && differing == 0)) co_return 0;
-  if (error) spdlog::error("checking its old disks: {}: guest={}", error->what(), guest_);
-  if (const auto unkept = co_await try_await(parts_.on_disk([&] { custody_.keep(); })))
-    spdlog::error("keeping its old disks: {}: guest={}", unkept->what(), guest_);
-  co_return differing;
-}
-
-Task<> RunningDisks::compare(Disk& disk, std::function<void()> check_wanted, uint64_t& differing) {
-  disks::Extents found = co_await disk.copy->compare_frozen(check_wanted);
-  co_await parts_.on_disk([&] {
-    std::erase_if(found, [&](disks::Extent each) { return disk.tracker->has_unused_part(each); });
-  });
-  if (found.empty()) co_return;
-  for (const disks::Extent& extent : found) differing += (extent.bytes + kPageSize - 1) / kPageSize;
-  spdlog::error("a broken promise: {} had changed unseen by its pause, first at byte {}: guest={}",
-                disk.copy->place().path.string(), found.front().offset, guest_);
+  std::vector<LeftDisks::Disk> left;
+  for (const Disk& disk : disks_) {
+    left.push_back({disk.copy->place().path,
+                    std::bind_front(&OutgoingCopy::compare_frozen, disk.copy.get()),
+                    std::bind_front(&disks::WriteTracker::has_unused_part, disk.tracker.get())});
+  }
+  const std::optional<uint64_t> differing = co_await left_.check(std::move(left));
+  is_checked_ = true;
+  co_return differing.value_or(0);
 }
 
 Task<> RunningDisks::end() {
@@ -179,6 +155,7 @@ Task<> RunningDisks::end() {
   hold_.reset();
   changed_.notify();
   co_await background_.join();
+  if (is_checked_) left_.remove_notes();  // otherwise that is left to the Settler
   for (Disk& disk : disks_) co_await parts_.on_disk([&] { disk.tracker.reset(); });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/disks/left_disks.h"
 #include "agent/disks/round_policy.h"
 #include "agent/disks/sender.h"
 #include "disks/custody.h"
@@ -38,14 +39,13 @@ class RunningDisks final : public move::LeavingDisks {
   Task<> for_each_disk(std::function<Task<>(Disk&)> visit);
   Task<> keep_sending();
   Task<DiskRoundPolicy::Round> send_round(bool is_last);
-  Task<> compare(Disk& disk, std::function<void()> check_wanted, uint64_t& differing);
 
   DiskParts& parts_;
   FileSender& files_;
   guest::Departure& departure_;
   const std::string guest_;
-  const MoveId move_;
   const disks::Custody custody_;
+  LeftDisks left_;
   const std::function<void(const Error&)> fail_;
 
   std::vector<Disk> disks_;
@@ -55,6 +55,7 @@ class RunningDisks final : public move::LeavingDisks {
   Semaphore round_;
   TaskGroup background_;
   int last_steps_done_ = 0;
+  bool is_checked_ = false;
   std::optional<Error> failure_;
   CondVar changed_;
 };

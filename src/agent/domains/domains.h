@@ -18,9 +18,8 @@ class Domains {
 
   void add_nova(const nova::HostSettings& settings);  // before the next
   void route(rack::Member& member, const std::string& answer_key);
-  void watch(rack::Member& member);  // once the guests are adopted
-  void on_new_hints(std::function<void()> tell) { parts_.on_new_hints = std::move(tell); }
-  void on_work(std::function<void(const std::string&)> tell) { parts_.on_work = std::move(tell); }
+  void watch(rack::Member& member);                            // once the guests are adopted
+  void set_disks(DiskParts& disks) { parts_.disks = &disks; }  // before any move is settled
   MoveFiles& files() { return parts_.files; }
   DomainMoves& moves() { return moves_; }
   const DomainMoves& moves() const { return moves_; }

@@ -153,23 +153,25 @@ Task<> Inventory::list() {
     if (!claimed_.contains(uuid) && file.move() != 0 && file.instance() == file.move())
       arrivals.emplace_back(file, guests_.directory_of(InstanceId{file.instance()}));
   }
-  std::set<MoveId> never_ran, lack_disks;
+  std::set<MoveId> never_ran, lack_disks, may_start;
   co_await libvirt_.run([&](DomainHost& host) {
     for (const DomainHost::Listed& each : host.list()) {
       found[each.uuid].first = each;
       unless_a_file_fails([&] { found[each.uuid].second = host.stamp_of(names_of(each)); });
     }
     for (const auto& [file, directory] : arrivals) {
-      if (host.state_of(file.guest().libvirt(), directory).never_ran)
-        never_ran.insert(MoveId{file.move()});
-      const disks::Custody copies(host.disk_directories(), file.move(), file.guest().libvirt());
       const MoveId move{file.move()};
+      const DomainHost::State state = host.state_of(file.guest().libvirt(), directory);
+      if (state.never_ran) never_ran.insert(move);
+      if (state.may_start) may_start.insert(move);
+      const disks::Custody copies(host.disk_directories(), file.move(), file.guest().libvirt());
       unless_a_file_fails([&] {
         if (copies.is_torn()) lack_disks.insert(move);
       });
     }
   });
   never_ran_ = std::move(never_ran);
+  may_start_ = std::move(may_start);
   lack_disks_ = std::move(lack_disks);
   silent_since_ = Time::max();
   for (const auto& [uuid, entry] : entries_) seen_at_[uuid] = now();
@@ -295,6 +297,7 @@ proto::Inventory Inventory::current() const {
                            file.guest().libvirt().has_local_disks() && instance &&
                            instance->vmm().is_held();
     if (claimed_.contains(uuid) && !has_spare) continue;
+    if (may_start_.contains(MoveId{file.move()})) continue;  // that file is no fence
     proto::Inventory::Fence& fence = *inventory.add_fences();
     fence.set_move(file.move());
     fence.set_guest(file.guest().name());

@@ -76,6 +76,7 @@ class Inventory {
   std::map<std::string, Time> seen_at_;  // by UUID: the last sign of each domain, for a while
   std::map<MoveId, std::string> doubts_;
   std::set<MoveId> never_ran_;  // the arrivals that have a move file, and in which no guest has run
+  std::set<MoveId> may_start_;  // those that libvirt starts in spite of it
   std::set<MoveId> lack_disks_;  // those whose copies of local disks are torn
   Semaphore listing_;
   Semaphore describing_{2};  // a domain whose storage hangs must leave some calls for the moves

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/disks/parts.h"
 #include "disks/custody.h"
 #include "disks/hints.h"
 #include "ledger/rules/domains.h"
@@ -63,6 +64,15 @@ Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDoma
   if (error) spdlog::warn("{}: uuid={}", error->what(), domain.uuid());  // the guest must not wait
 }
 
+// The marks stay, since an administrator may yet go back to the source's disks if this host dies.
+Task<> permit_starts(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {
+  const auto error = co_await try_await(parts.libvirt.peek([&](DomainHost& host) {
+    Custody(host.disk_directories(), move, domain).lend_names();
+    host.permit_starts(domain.uuid(), true);
+  }));
+  if (error) spdlog::debug("it cannot be started yet: {}: uuid={}", error->what(), domain.uuid());
+}
+
 Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain,
                    bool must_be_here) {
   if (!domain.has_local_disks()) co_return;
@@ -93,6 +103,12 @@ Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain,
   if (error) throw Error(*error);
 }
 
+Task<> report_differing_disks(DomainParts& parts, std::string guest, MoveId move, uint64_t pages) {
+  proto::ChangeGuest change = ledger::checked_request(guest, move, proto::MoveRecord::SKIPPED);
+  change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(pages);
+  co_await parts.ledger.ask(std::move(change));
+}
+
 // Only a commit or an abort shows that the winner's copy is as good as this.
 Task<> give_up_disks(DomainParts& parts, proto::MoveFile file, proto::GuestRecord record) {
   if (!file.guest().libvirt().has_local_disks()) co_return;
@@ -106,7 +122,7 @@ Task<> give_up_disks(DomainParts& parts, proto::MoveFile file, proto::GuestRecor
     co_await parts.libvirt.peek([&](DomainHost& host) {
       disks::give_up_as_hints(host.disk_directories(), file.drain(), file.move(), file.guest());
     });
-    co_return parts.on_new_hints();
+    co_return parts.disks->note_new_hints();  // their gang may have ended already
   }
   const std::vector<Path> set_aside = co_await parts.libvirt.peek([&](DomainHost& host) {
     return Custody(host.disk_directories(), file.move(), file.guest().libvirt())

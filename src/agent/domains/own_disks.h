@@ -19,9 +19,13 @@ Task<std::string> doubt_about_own_disks(DomainParts& parts, MoveId move, proto::
 Task<bool> are_disks_torn(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
 // Before it reports that the guest never ran, after which the source's disks change again.
 Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
+// Lets others start the domain before its move is committed. If that fails, they wait for that.
+Task<> permit_starts(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
 
 // For the move's winner. If it throws, `gangway vm list` shows why.
 Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain, bool must_be_here);
+// For a source whose check has found that, after the commit.
+Task<> report_differing_disks(DomainParts& parts, std::string guest, MoveId move, uint64_t pages);
 // For a loser, with the verdict as the ledger has shown it.
 Task<> give_up_disks(DomainParts& parts, proto::MoveFile file, proto::GuestRecord record);
 

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/disks/left_disks.h"
 #include "agent/domains/award.h"
 #include "agent/domains/own_disks.h"
 #include "agent/nova/nova_host.h"
 #include "guest/guessed_resume.h"
+#include "ledger/rules/uncommitted.h"
 #include "move/destination_move.h"
 #include "move/recovery.h"
 
@@ -42,6 +44,10 @@ Task<> Settler::gather_facts() {
   if (facts_.verdict != Verdict::kOpen && facts_.verdict != Verdict::kHandedOver &&
       facts_.verdict != Verdict::kLost) {
     parts_.locks.erase(domain_.uuid());
+  }
+  if (facts_.verdict != Verdict::kHandedOver && !facts_.is_source && domain_.has_local_disks()) {
+    co_await parts_.libvirt.peek(
+        [&](DomainHost& host) { host.permit_starts(domain_.uuid(), false); });
   }
   // These need nothing of libvirtd, which may be down.
   if (facts_.verdict == Verdict::kUnknown || facts_.verdict == Verdict::kOpen) co_return;
@@ -167,10 +173,8 @@ Task<> Settler::take(MoveStep step) {
       co_return;
     case kReportResumed:
     case kReportDied:
-      if (facts_.process == Process::kFree) instance_->note_running();
-      if (!record_->uncommitted().awaits_arrival()) co_return;  // it has been reported
-      co_await sync_arrival();
-      co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
+      co_return co_await report_arrival(step == kReportDied ? Report::DIED_ON_ARRIVAL
+                                                            : Report::RESUMED);
     case kReportNeverRan:
       co_await take_disks_names_back(parts_, move_, domain_);
       co_return co_await report(Report::NEVER_RAN);
@@ -181,7 +185,7 @@ Task<> Settler::take(MoveStep step) {
       if (facts_.process != Process::kHeld && facts_.process != Process::kHeldButRuns)
         instance_.reset();
       if (instance_) co_await libvirt.run([&](DomainHost&) { instance_->vmm().keep_paused(); });
-      co_return co_await move::check_after_restart(parts_.ledger, *record_, instance_);
+      co_return co_await check_left_copy();
     case kStayFenced:
       throw why_fenced();
     case kDiscard:
@@ -263,11 +267,28 @@ Task<> Settler::end_process() {
                      fmt::format("it still ran here, but was given back to {}", record_->owner()));
 }
 
+// For a source after the handover, whose daemon has not reported its check: see move/recovery.h.
+// After an award the disks are kept in any case.
+Task<> Settler::check_left_copy() {
+  LeftDisks disks(*parts_.disks, name_, move_, domain_);
+  std::optional<uint64_t> on_disks;
+  if (domain_.has_local_disks() && !record_->is_awarded())
+    on_disks = co_await disks.check_by_notes();
+  if (facts_.verdict == Verdict::kHandedOver) {
+    co_await move::check_after_restart(parts_.ledger, *record_, instance_, on_disks);
+  } else {
+    if (instance_) co_await move::make_owed_check(parts_.ledger, instance_, directory_, on_disks);
+    // Its paused copy may have gone.
+    if (on_disks > 0) co_await report_differing_disks(parts_, name_, move_, *on_disks);
+  }
+  disks.remove_notes();
+}
+
 // Commands for a moving domain wait for its job, which ends with the source's copy. They would then
 // succeed on the stopped domain, and never reach the guest. So the definition goes in the same
 // step, even one that was edited too late to follow the guest.
 Task<> Settler::end_spare_copy() {
-  co_await move::make_owed_check(parts_.ledger, instance_, directory_);
+  co_await check_left_copy();
   const bool was_edited = co_await is_edited();
   std::string kept;  // if this fails, the next step undefines it
   const auto keep = [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); };
@@ -335,6 +356,20 @@ Task<> Settler::sync_arrival() {
   co_await parts_.libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, saved); });
 }
 
+// The commit then waits for the source, which may read its disks for hours. They belong to this
+// host meanwhile, and no later report gives them back.
+Task<> Settler::report_arrival(Report::What what) {
+  if (facts_.process == Process::kFree) instance_->note_running();
+  if (record_->uncommitted().awaits_arrival()) {
+    co_await sync_arrival();
+    co_await report(what);
+  }
+  if (domain_.has_local_disks() && !domain_.is_shut_off() && record_ &&
+      ledger::is_uncommitted(*record_, move_) && !ledger::awaits_arrival(*record_)) {
+    co_await permit_starts(parts_, move_, domain_);
+  }
+}
+
 Task<> Settler::report(Report::What what) {
   const auto pause = move::PauseNote::read(directory_);
   proto::ChangeGuest change =
@@ -360,6 +395,10 @@ Task<> Settler::release(bool start) {
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();
+  if (facts_.is_source && domain_.has_local_disks()) {
+    if (!has_won) co_await check_left_copy();
+    LeftDisks(*parts_.disks, name_, move_, domain_).remove_notes();
+  }
   co_await (has_won ? claim_disks(parts_, move_, domain_, /*must_be_here=*/facts_.is_defined)
                     : give_up_disks(parts_, file_, *record_));
   if (!has_won && facts_.is_source && domain_.is_shut_off() && !has_undefined_) {

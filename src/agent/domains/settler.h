@@ -7,6 +7,7 @@
 
 namespace gangway::agent {
 
+class DiskParts;
 class NovaHost;
 
 // What the parts of a host with libvirt share. It lives as long as the loop runs.
@@ -21,8 +22,7 @@ struct DomainParts {
   NovaHost* nova = nullptr;  // if its configuration has a [nova]
   // By UUID, for shut-off domains that leave. Each ends with its move's verdict, or with its file.
   std::map<std::string, guest::DomainHost::DefinitionLock> locks;
-  std::function<void()> on_new_hints = [] {};  // their gang may have ended already
-  std::function<void(const std::string& guest)> on_work = [](auto&) {};  // for a drain's watchdog
+  DiskParts* disks = nullptr;
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only
@@ -45,11 +45,13 @@ class Settler {
   Task<> resume();
   Task<> resume_arrival();
   Task<> end_process();
+  Task<> check_left_copy();
   Task<> end_spare_copy();
   Task<> undefine();
   Task<> undefine_locked(guest::DomainHost::DefinitionLock lock);
   Task<> define_again();
   Task<> sync_arrival();
+  Task<> report_arrival(Report::What what);
   Task<> report(Report::What what);
   Task<> report_wait(proto::Verdict::Wait::Cause cause);
   Task<> release(bool start);

@@ -1,4 +1,5 @@
 #include "agent/nova/nova_host.h"
+#include "agent/disks/parts.h"
 
 #include <spdlog/spdlog.h>
 
@@ -242,7 +243,7 @@ Task<Json> NovaHost::note_busy(Json call) {
 }
 
 Task<Json> NovaHost::note_work(std::string uuid) {
-  parts_.on_work(claims_.guest_of(uuid));
+  parts_.disks->note_work(claims_.guest_of(uuid));
   co_return Json::object();
 }
 

@@ -122,6 +122,7 @@ class Host final : public guest::DomainHost {
     state.is_autostart_parked = state.is_defined && is_autostart_parked(domain.name());
     state.is_held = is_instance_held(domain, directory);
     state.never_ran = ArrivalNote(notes_of(directory)).never_ran();
+    state.may_start = has_start_permit(domain.uuid());
     return state;
   }
 
@@ -386,6 +387,10 @@ class Host final : public guest::DomainHost {
 
   void install_hook() override {
     put_start_hook_in_force([this] { list(); });
+  }
+
+  void permit_starts(const std::string& uuid, bool is_permitted) override {
+    set_start_permit(uuid, is_permitted);
   }
 
   void ban_starts(const std::string& reason) override { set_start_ban(reason); }

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/absent.h"
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/host/autostart_check.h"
@@ -28,6 +29,8 @@ constexpr char kDaemonHook[] = "/etc/libvirt/hooks/daemon.d/gangway-move";
 constexpr char kReceipt[] = "/run/libvirt/gangway.hook-of-";
 // While this file exists, no domain starts. It has the reason. A boot empties its directory.
 constexpr char kStartBan[] = "/run/libvirt/gangway.no-starts";
+// A UUID follows. The permit is a copy of that domain's move file, and so counts for no other move.
+constexpr char kStartPermit[] = "/run/libvirt/gangway.may-start-";
 constexpr std::array kDaemons{"libvirtd", "virtqemud"};
 constexpr Duration kReloadTimeout = 10s;
 constexpr Duration kBetweenReloads = 1s;
@@ -49,10 +52,11 @@ while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do
 [ "$2 $3" = "prepare begin" ] || exit 0
 [ ! -f {9} ] || {{ cat {9} >&2; exit 1; }}
 IFS='<>' read -r indent tag title rest
-[ -f "{0}/$uuid" ] || {{
+is_fenced() {{ [ -f "{0}/$uuid" ] && ! cmp -s "{0}/$uuid" "{12}$uuid"; }}
+is_fenced || {{
 {11}
 }}
-[ -f "{0}/$uuid" ] || [ "$tag $title" = "title {4}" ] || exit 0
+is_fenced || [ "$tag $title" = "title {4}" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1
 )sh";
@@ -79,7 +83,7 @@ void write_start_hook() {
   const std::string script = fmt::format(
       kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot, kPlaceholderTitle,
       script_for_spare_marks(), kReceipt, script_for_left_mounts(), script_for_arrivals(),
-      kStartBan, script_for_held_saves(), script_for_autostarts());
+      kStartBan, script_for_held_saves(), script_for_autostarts(), kStartPermit);
   if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return;
   spdlog::info("writing libvirt's hook {}", kHook);
   // libvirtd may have reloaded while the hook was gone.
@@ -97,6 +101,19 @@ void write_start_hook() {
   fs::remove(kDaemonHook);
   fs::create_symlink(kHook, kDaemonHook);
   for (const Path& each : {of_daemon, directory / "..", directory / "../.."}) sync_directory(each);
+}
+
+void set_start_permit(const std::string& uuid, bool is_permitted) {
+  if (!is_permitted) {
+    std::filesystem::remove(kStartPermit + uuid);
+  } else if (!has_start_permit(uuid)) {
+    replace_unsynced_file(kStartPermit + uuid, read_file(Path(kMoveFiles) / uuid));
+  }
+}
+
+bool has_start_permit(const std::string& uuid) {
+  const std::optional<std::string> permit = read_or_absent(kStartPermit + uuid);
+  return permit && permit == read_or_absent(Path(kMoveFiles) / uuid);
 }
 
 void set_start_ban(const std::string& reason) {

@@ -12,6 +12,10 @@ void write_start_hook();  // unless it is in place
 // runs, and otherwise throws Error. `call_libvirtd` makes any call, and throws if that fails.
 void put_start_hook_in_force(const std::function<void()>& call_libvirtd);
 
+// As DomainHost::permit_starts().
+void set_start_permit(const std::string& uuid, bool is_permitted);
+bool has_start_permit(const std::string& uuid);
+
 // As DomainHost::ban_starts() and bans_starts().
 void set_start_ban(const std::string& reason);
 bool has_start_ban();

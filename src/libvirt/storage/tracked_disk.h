@@ -17,6 +17,7 @@ class TrackedDisk final : public disks::WriteTracker {
 
   Changes look(bool is_last) override;
   bool has_unused_part(disks::Extent extent) override;
+  bool is_qcow2() const override { return map_.has_value(); }
 
   // Throws unless the guest still writes to it. Call it once libvirt lets nobody change the disks.
   // It may overlap the other calls.

@@ -4,7 +4,6 @@ started until that has ended.
 Control: the source has enough CPU, and so has ended by then.
 """
 
-# Open: the destination keeps its move file until the commit, and the commit waits for the source's check.
 # Breaks: Q3
 # Slow: it copies and reads 1 GiB.
 

@@ -32,13 +32,20 @@ bool tell_to_end(const File& fifo) {
 // The shell has both ends of the FIFO, so it reads no end of file when this daemon dies. From its
 // lifeline it reads only two lines: to forget the command, and to hold the job. A descriptor that
 // waits behind those stays open.
-File start(const std::string& uuid, const File& fifo, pid_t qemu, std::vector<std::string> words) {
+File start(const std::string& uuid, const File& fifo, pid_t qemu, std::vector<std::string> words,
+           int socket) {
   const std::string script = fmt::format(
-      R"(read -r <&3 || {{ [ $# -gt 1 ] && exec -a "$2" /proc/self/fd/4 "${{@:3}}" </dev/null; }}; )"
-      "read -r <&3 && until read -r -t 1 || [ ! -d /proc/{} ]; do :; done",
+      R"(read -r <&3 || {{ [ $# -gt 1 ] && exec -a "$2" /proc/self/fd/4 "${{@:3}}"; }}; )"
+      "exec 5>&-; read -r <&3 && until read -r -t 1 || [ ! -d /proc/{} ]; do :; done",
       qemu);
   words.insert(words.begin(), {"gangway-anchor", uuid});
-  return start_lasting_shell(script, words, fifo.descriptor());
+  return start_lasting_shell(script, words, fifo.descriptor(), socket);
+}
+
+bool is_unused_fifo(int descriptor, const std::string& uuid) {
+  struct stat own{}, named{};
+  return ::fstat(descriptor, &own) == 0 && ::stat(unused_fifo_of(uuid).c_str(), &named) == 0 &&
+         own.st_ino == named.st_ino;
 }
 
 bool send_descriptor(const File& socket, int descriptor) {
@@ -57,13 +64,14 @@ bool send_descriptor(const File& socket, int descriptor) {
 
 }  // namespace
 
-JobAnchor::JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command)
+JobAnchor::JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command,
+                     int socket)
     : uuid_(std::move(uuid)) {
   const Path path = unused_fifo_of(uuid_);
   ::unlink(path.c_str());
   if (::mkfifo(path.c_str(), 0600) != 0) throw system_error("making " + path.string());
   fifo_ = File::open(path, O_RDWR);
-  lifeline_ = start(uuid_, fifo_, qemu, command);
+  lifeline_ = start(uuid_, fifo_, qemu, command, command.empty() ? -1 : socket);
 }
 
 // The path of one that has held a job may be a later anchor's by now, so it stays until end().
@@ -73,11 +81,11 @@ JobAnchor::~JobAnchor() {
   tell_to_end(fifo_);
 }
 
-bool JobAnchor::can_hold() const {
-  struct stat own{}, named{};
-  return lifeline_ && ::fstat(fifo_.descriptor(), &own) == 0 &&
-         ::stat(unused_fifo_of(uuid_).c_str(), &named) == 0 && own.st_ino == named.st_ino;
-}
+bool JobAnchor::can_hold() const { return lifeline_ && is_unused_fifo(fifo_.descriptor(), uuid_); }
+
+File JobAnchor::take_socket() { return File(5); }
+
+bool JobAnchor::is_latest(const std::string& uuid) { return is_unused_fifo(STDIN_FILENO, uuid); }
 
 // It fails only if the anchor has ended.
 void JobAnchor::forget_command() {

@@ -16,8 +16,10 @@ namespace gangway::libvirt {
 class JobAnchor {
  public:
   // Starts the process, which is too slow for a pause. Until hold(), it ends with this daemon. It
-  // then runs this daemon's program with the words of `command`, if there are any.
-  JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command = {});
+  // then runs this daemon's program with the words of `command`, if there are any. That program
+  // gets the job's `socket`, so the job lasts until it has closed that.
+  JobAnchor(std::string uuid, pid_t qemu, const std::vector<std::string>& command = {},
+            int socket = -1);
   JobAnchor(const JobAnchor&) = delete;
   ~JobAnchor();
 
@@ -25,6 +27,10 @@ class JobAnchor {
   // Once. It forgets the command, and replaces any other anchor of that domain, or throws.
   void hold(int socket);
   bool can_hold() const;
+
+  // These two are for that program. A later daemon may have begun another job by then.
+  static File take_socket();
+  static bool is_latest(const std::string& uuid);
 
   // These are for one that an earlier daemon has left. libvirt ends the job a moment after end().
   static bool exists(const std::string& uuid);

@@ -12,8 +12,8 @@
 namespace gangway::libvirt {
 
 File start_lasting_shell(const std::string& script, const std::vector<std::string>& words,
-                         int input) {
-  constexpr int kLifeline = STDERR_FILENO + 1, kProgram = kLifeline + 1;
+                         int input, int kept) {
+  constexpr int kLifeline = STDERR_FILENO + 1, kProgram = kLifeline + 1, kKept = kProgram + 1;
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
     throw system_error("starting " + words.front());
@@ -26,7 +26,8 @@ File start_lasting_shell(const std::string& script, const std::vector<std::strin
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addopen(&actions, kProgram, "/proc/self/exe", O_PATH, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kProgram + 1);
+  if (kept >= 0) posix_spawn_file_actions_adddup2(&actions, kept, kKept);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kept >= 0 ? kKept + 1 : kKept);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);

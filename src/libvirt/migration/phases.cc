@@ -139,8 +139,8 @@ Error why_not_begun(const DomainHandle& domain) {
 // Without a socket, it only starts the anchor.
 void try_to_anchor(std::optional<JobAnchor>& anchor, const std::string& uuid,
                    std::optional<int> socket, const guest::Process& qemu,
-                   const std::vector<std::string>& if_daemon_dies = {}) try {
-  if (!anchor || !anchor->can_hold()) anchor.emplace(uuid, qemu.pid(), if_daemon_dies);
+                   const std::vector<std::string>& if_daemon_dies = {}, int its_socket = -1) try {
+  if (!anchor || !anchor->can_hold()) anchor.emplace(uuid, qemu.pid(), if_daemon_dies, its_socket);
   if (socket) anchor->hold(*socket);
 } catch (const std::runtime_error& error) {
   anchor.reset();
@@ -185,7 +185,7 @@ nlohmann::json SourceJob::ask(std::string_view doing, std::string command, nlohm
 
 void SourceJob::prepare_anchor(const guest::Process& qemu,
                                const std::vector<std::string>& if_daemon_dies) {
-  try_to_anchor(anchor_, uuid_, std::nullopt, qemu, if_daemon_dies);
+  try_to_anchor(anchor_, uuid_, std::nullopt, qemu, if_daemon_dies, socket_);
 }
 
 void SourceJob::forget_left_pause() {

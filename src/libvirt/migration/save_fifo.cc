@@ -117,6 +117,17 @@ std::string SaveFifo::saved_in(const std::string& bytes) const {
 
 void SaveFifo::remove() const { remove_fifo(path_); }
 
+// QEMU keeps the FIFO open although its save has failed.
+bool SaveFifo::has_left_save_begun(const std::string& name, const guest::Process& qemu) {
+  const File fifo(::open(fifo_of(name).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  bool is_open = false;
+  guest::procfs::visit_descriptors(qemu.pid(),
+                                   [&](const std::string& link, const struct statx& status) {
+                                     is_open |= S_ISFIFO(status.stx_mode) && is_at(fifo, link);
+                                   });
+  return is_open;
+}
+
 void SaveFifo::release_left(const std::string& name) try {
   remove_fifo(fifo_of(name));
 } catch (const Error&) {

@@ -24,6 +24,8 @@ class SaveFifo {
 
   // Only after QEMU's answer, or QEMU could make a regular file in its place. It does not throw.
   void remove() const;
+  // Whether QEMU has begun to save into the FIFO of a daemon that has died.
+  static bool has_left_save_begun(const std::string& name, const guest::Process& qemu);
   // Frees a QEMU that was saving for a daemon that has died. It does not throw.
   static void release_left(const std::string& name);
 

@@ -3,7 +3,6 @@ runs before the guest is resumed, and saves it as suspended. With `control`, the
 that resume.
 """
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: H2
 
 import subprocess

@@ -140,6 +140,7 @@ Task<> DedupSession::logs_loaded(Time deadline) {
 void DedupSession::stop() {
   stopped_ = true;
   if (server_) server_->stop();
+  bypass_->stop();
   flush_records();
   if (writer_) writer_->stop();
   cache_->stop();
@@ -183,6 +184,7 @@ IndexServer& DedupSession::server() {
     server_ = std::make_shared<IndexServer>(peers_, gang_.id(),
                                             residents_ ? residents_->of_rack() : nullptr);
     server_->start();
+    bypass_->start();
   }
   return *server_;
 }

@@ -51,6 +51,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   PageCache& cache() { return *cache_; }
   IndexClient& client() { return client_; }
   IndexServer& server();
+  Bypass& bypass() { return *bypass_; }
   const std::shared_ptr<replication::Writer>& writer();
   std::shared_ptr<vault::Log> staging_log();  // the one that takes new pages
   Task<> sweep_staged();                      // it logs a failure
@@ -105,8 +106,10 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   const std::shared_ptr<SharedResidents> residents_;
   LocalPageStore store_{*cache_, residents_ ? &residents_->of_host() : nullptr};
   page::FingerprintPredictor fingerprint_predictor_;
+  const std::shared_ptr<Bypass> bypass_ = std::make_shared<Bypass>(peers_, gang_.id());
   IndexClient client_{peers_, gang_.id(),
-                      [this](const proto::Claim& claim) { return server().claim(claim, host()); }};
+                      [this](const proto::Claim& claim) { return server().claim(claim, host()); },
+                      bypass_.get()};
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<replication::Writer> writer_;
   std::shared_ptr<RecordWriter> records_;

@@ -15,10 +15,16 @@ Task<> InFlightPages::wait_until_past(Stage stage,
   }
 }
 
+bool InFlightPages::is_being_pulled(page::Fingerprint fingerprint) const {
+  const auto found = pages_.find(fingerprint);
+  return found != pages_.end() && found->second.stage() == Stage::kPulling;
+}
+
 std::vector<page::Fingerprint> InFlightPages::being_pulled() const {
   std::vector<page::Fingerprint> fingerprints;
   for (const auto& [fingerprint, entry] : pages_) {
-    if (entry.stage() == Stage::kPulling) fingerprints.push_back(fingerprint);
+    if (entry.stage() == Stage::kAskingRival || entry.stage() == Stage::kPulling)
+      fingerprints.push_back(fingerprint);
   }
   return fingerprints;
 }

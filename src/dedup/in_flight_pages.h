@@ -11,19 +11,21 @@ namespace gangway::dedup {
 // Loop only.
 //
 // Waits can never form a circle. A transfer of this host may wait for a page in any stage, but only
-// while it holds none itself. A neighbour waits only in the first two stages, which depend on no
-// page that is in flight anywhere: a pull may need bases from a neighbour, but never waits for
-// them.
+// while it holds none itself. A neighbour waits only in the first three stages. A pull may need
+// bases from a neighbour, but never waits for them. It waits for a rival's pull (see Bypass) only
+// if that began earlier.
 class InFlightPages {
  public:
-  enum class Stage : uint8_t { kNone, kClaiming, kPulling, kCopying };
+  // In kAskingRival the claim has been won.
+  enum class Stage : uint8_t { kNone, kClaiming, kAskingRival, kPulling, kCopying };
   class Reservation;
 
   // Returns once each of the pages has left that stage, or is not in flight.
   Task<> wait_until_past(Stage stage, std::span<const page::Fingerprint> fingerprints);
 
   void prefetch(page::Fingerprint fingerprint) const { pages_.prefetch(fingerprint); }
-  std::vector<page::Fingerprint> being_pulled() const;
+  bool is_being_pulled(page::Fingerprint fingerprint) const;
+  std::vector<page::Fingerprint> being_pulled() const;  // with those in kAskingRival
 
  private:
   struct Holder : std::enable_shared_from_this<Holder> {

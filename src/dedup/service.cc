@@ -49,6 +49,23 @@ void Service::route(net::Router& router) {
                           });
   router.on<proto::ListShards>(Allow::kOwnRack,
                                [this](auto& request, Call&) { return list_shards(request); });
+  router.on<proto::Bypass>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::Bypassed> {
+        const auto held = co_await session(request.gang());
+        co_return co_await held->bypass().answer(request, call.caller().name, [&](auto page) {
+          return held->store().has(page) || held->in_flight().is_being_pulled(page);
+        });
+      });
+  router.on<proto::Witness>(Allow::kOwnRack,
+                            [this](auto& request, Call&) -> Task<proto::Witnessed> {
+                              const auto held = co_await session(request.gang());
+                              co_return co_await held->bypass().witness(request);
+                            });
+  router.on<proto::ListBypassed>(Allow::kOwnRack,
+                                 [this](auto& request, Call&) -> Task<proto::BypassedPages> {
+                                   const auto held = co_await session(request.gang());
+                                   co_return co_await held->bypass().list_won(request);
+                                 });
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await session(request.gang());

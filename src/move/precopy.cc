@@ -165,8 +165,7 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
     if (disks.throttle > policy_.throttle() && parts_.stats.throttled() > 0)
       parts_.stats.set_throttle_reason(
           "it wrote to its local disks faster than its move could send");
-    if (step == Step::kRest && !last_rounds_)
-      last_rounds_ = co_await parts_.host.last_rounds.take_turn(now() + policy_.rest());
+    if (step == Step::kRest) co_await rest();
     if (step == Step::kWait && !disks.fits) {
       co_await sleep(kAwaitDisks);
       continue;
@@ -184,6 +183,12 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
                              : "even when fully throttled",
                   format_duration(needed), DowntimeBudget::suggest_limit(needed + needed / 2) / 1ms,
                   is_limited ? ", or else raise --max-slowdown or the cap" : "");
+}
+
+Task<> Precopy::rest() {
+  if (!last_rounds_)
+    last_rounds_ = co_await parts_.host.last_rounds.take_turn(now() + policy_.rest());
+  policy_.after_rest(now() - round_ended_at_);
 }
 
 Task<PrecopyPolicy::Round> Precopy::send_round() {
@@ -282,12 +287,16 @@ Task<> Precopy::approach_pause() {
     co_return kMinPollInterval;
   };
   while (!co_await departing_.approach_pause()) co_await with_periodic(catch_up(), renew);
+}
+
+// The first grant comes while the guest is scanned, and each later one before the last has expired.
+// So no message of the pause waits for the leaders.
+Task<Duration> Precopy::prepay_in_pause() {
   if (guest_.definition().has_libvirt() &&
       pages_.time_at_cap(kPagesPrepaidInPause) <= kMaxPrepaidInPause) {
-    // This grant comes while the guest is scanned, and spares each message of the pause its own.
-    set_urgency(AskGrant::PAUSED);
     co_await parts_.pacer.prepay(kPagesPrepaidInPause * kPageSize, now());
   }
+  co_return rack::GrantStock::kLifetime / 2;
 }
 
 Task<> Precopy::renew_throttle() {
@@ -405,6 +414,7 @@ void Precopy::tell_progress(size_t pages_left, bool bulk_done) const {
 void Precopy::set_urgency(AskGrant::Urgency urgency) {
   parts_.pacer.set_urgency(urgency);
   pages_.set_can_wait(urgency == AskGrant::BULK);
+  pages_.set_in_pause(urgency == AskGrant::PAUSED);
   // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
   pages_.set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }

@@ -37,7 +37,8 @@ class Precopy {
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
-  Task<> approach_pause();  // the guest's pause counts from its return
+  Task<> approach_pause();           // the guest's pause counts from its return
+  Task<Duration> prepay_in_pause();  // returns when to call it again
   bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void save_last_stop(Duration patience) { policy_.save_last_stop(patience); }
   void after_late_pause(const PrecopyPolicy::LatePause& pause);
@@ -62,6 +63,7 @@ class Precopy {
   Task<> send_cold_pages();
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
+  Task<> rest();
   bool note_starvation();
   Task<bool> rest_if_starved();
   Task<bool> take_read_turns();

@@ -71,6 +71,7 @@ class PrecopyPolicy {
   // After kWait: how long to wait, so that the next round is still a short one.
   Duration delay(const Round& round) const;
   Duration rest() const { return rest_; }
+  void after_rest(Duration rested) { waited_for_hosts_ += rested - rest_; }  // a turn cuts it short
 
   // The work that the guest's writes gave a pause.
   struct LatePause {
@@ -81,8 +82,8 @@ class PrecopyPolicy {
   void after_late_pause(const LatePause& pause);
   const LatePauses::History& late_pauses() const { return late_pauses_; }
   void after_cancellation(Time now);  // of such a pause, if the move goes on
-  // The guest will be refused if its next pause is late. So that pause waits, this much longer at
-  // most, for rounds that are quick enough for it.
+  // The guest has no stop to waste. So its next pause waits, this much longer at most, for rounds
+  // that are quick enough for it.
   void save_last_stop(Duration patience) { last_stop_patience_ = patience; }
   bool has_quick_rounds() const;
 

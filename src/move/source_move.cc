@@ -20,8 +20,9 @@ using proto::MoveRecord;
 // would take as long again.
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
-// For quick rounds, before a domain's last stop (journal/late-pauses.md).
-constexpr Duration kWaitForQuickRounds = 1min;
+// For quick rounds, once a domain has been stopped in vain (journal/late-pauses.md).
+constexpr Duration kWaitBeforeSecondStop = 10s;
+constexpr Duration kWaitBeforeLastStop = 1min;
 constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // In place of kAbortPatience. A move is redirected because its destination is slow.
 constexpr Duration kRedirectPatience = 1min;
@@ -209,7 +210,8 @@ Task<> SourceMove::send_pages_and_root() {
     const bool is_last_stop = is_domain && !may_cancel;
     // That stop is kept for another move, at the end of the drain.
     if (is_last_stop && cancelled > 0) throw fail(MoveRecord::PAUSE, overrun());
-    if (is_last_stop) precopy_->save_last_stop(kWaitForQuickRounds);
+    if (is_domain && cancelled + order_.stops_in_vain() > 0)
+      precopy_->save_last_stop(is_last_stop ? kWaitBeforeLastStop : kWaitBeforeSecondStop);
     if (const auto why_not = co_await precopy_->converge()) {
       throw fail(
           max_slowdown() < SlowdownMeter::kNoLimit ? MoveRecord::SLOWDOWN : MoveRecord::PAUSE,
@@ -288,7 +290,12 @@ Task<bool> SourceMove::switch_over(bool may_cancel, bool worth_keeping) {
   // Until a domain's state is saved, its job's anchor resumes it if this daemon dies.
   if (!guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
   Switchover switchover(*guest_, opened_->verifier, *pages_, *connection_, disks);
-  if (co_await switchover.stop_and_copy(paused_at, opened_->budget.cancel_at(paused_at))) {
+  bool is_copied = false;
+  const auto copy = [&]() -> Task<> {
+    is_copied = co_await switchover.stop_and_copy(paused_at, opened_->budget.cancel_at(paused_at));
+  };
+  co_await with_periodic(copy(), [&] { return precopy_->prepay_in_pause(); });
+  if (is_copied) {
     if (guest_->vmm().departure().has_full_channel()) {
       const Error error(Error::kFailed, "loading its devices would change its memory. {}",
                         kFullChannelAdvice);

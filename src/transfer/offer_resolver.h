@@ -14,7 +14,8 @@ namespace gangway::transfer {
 //                           ▲     └──"theirs"──▶ fetch from that holder
 //                           └── nobody has it ◀── ask every neighbour ◀──┘ the holder lacks it
 //
-// A holder that is slow is asked last, since its mirror has most of its pages.
+// A holder that is slow is asked last, since its mirror has most of its pages. But to ask every
+// neighbour is to wait for the slowest, so a domain's urgent offer does that only after a failure.
 class OfferResolver {
  public:
   struct Result {
@@ -43,6 +44,7 @@ class OfferResolver {
   Task<> claim(IndexList which, std::optional<dedup::HolderMiss> miss, vault::Origin origin);
   void follow_answers(const IndexList& claimed, std::span<const dedup::Answer> answers,
                       uint64_t view, vault::Origin origin, TaskGroup& tasks);
+  Task<> pull_after_asking(std::string rival, IndexList which, vault::Origin origin);
   Task<> pull(IndexList which, vault::Origin origin);
   Task<> pull_together(IndexList which, vault::Origin origin);
   Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);

@@ -24,6 +24,7 @@ struct OfferRequest {
   std::string ticket;                    // for fetches of these fingerprints
   std::vector<page::Proof> proofs = {};  // one for each fingerprint, or none
   bool allows_large_pull = false;
+  bool in_pause = false;
 };
 
 struct PulledSize {

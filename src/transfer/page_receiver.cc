@@ -168,7 +168,8 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .repeated = offer.attempt() > 0,
                              .ticket = offer.ticket(),
                              .proofs = {offer.proofs().begin(), offer.proofs().end()},
-                             .allows_large_pull = offer.allows_large_pull()};
+                             .allows_large_pull = offer.allows_large_pull(),
+                             .in_pause = offer.in_pause()};
   const size_t bytes = request.pages.size() * kPageSize;
   const bool lacked_memory = co_await wait_for_memory(bytes);
   OfferResolver resolver(destination_, request);

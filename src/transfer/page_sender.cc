@@ -192,6 +192,7 @@ proto::Offer PageSender::open_offer(NamedPages named, const std::vector<PageNumb
   write_runs(zeros, *offer.mutable_zero_pages());
   offer.set_urgent(priority_ == Priority::kUrgent);
   offer.set_can_wait(can_wait_);
+  offer.set_in_pause(in_pause_);
   offer.set_allows_large_pull(!offer.urgent() && similarity_.codec() != page::Effort::kCore);
   const auto open = open_[offer.id()] =
       std::make_shared<Open>(std::move(named.pages), std::move(named.fingerprints));

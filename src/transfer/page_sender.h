@@ -30,6 +30,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   void set_priority(Priority priority) { priority_ = priority; }
   void set_can_wait(bool can_wait) { can_wait_ = can_wait; }  // see proto::Offer
+  void set_in_pause(bool in_pause) { in_pause_ = in_pause; }
 
   // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
@@ -98,6 +99,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const std::shared_ptr<dedup::CoreTransferLog> record_;
   Priority priority_ = Priority::kNormal;
   bool can_wait_ = false;
+  bool in_pause_ = false;
 
   page::PageSet unsent_;    // the destination lacks what the table says
   page::PageSet in_offer_;  // which has not been accepted yet

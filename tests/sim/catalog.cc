@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sim/administrators.h"
+#include "sim/bystanders.h"
 #include "sim/cases.h"
 #include "sim/domains.h"
 #include "sim/local_disks.h"
@@ -171,6 +172,9 @@ constexpr Workload kWorkloads[] = {
      run_throttle_workload, kThrottlePaths, 20},
     {"--timed", "No faults, but uneven hosts and guests; it logs the drain's time",
      run_timed_workload},
+    {"--bystanders",
+     "Domains enter a rack of 32 hosts that stall; it logs how many pauses they had",
+     run_bystander_workload},
 };
 
 constexpr Case kCases[] = {
@@ -205,6 +209,12 @@ constexpr Case kCases[] = {
      "a move's path mended into a full uplink"},
     {"SlowSource", outwait_a_slow_source,
      "a domain saved its last stop until its source had recovered"},
+    {"StalledBystander", stall_a_bystander_in_a_pause,
+     "a pause did not wait for a stalled dedup server"},
+    {"StalledLeader", stall_a_leader_in_a_long_pause, "a pause did not wait for a stalled leader"},
+    {"SourceSlowForAWhile", slow_a_source_for_a_while,
+     "a pause waited until its source had recovered"},
+    {"BypassRaces", race_for_a_stalled_servers_pages, "pauses raced for a stalled server's pages"},
     {"LostHostOfAMove", end_the_move_of_a_lost_host, "the move of a lost host ended in time"},
     {"RebootedSource", reboot_a_source, "a domain that went down in its move was named"},
     {"RestartedDestination", restart_a_destination, "pulled pages outlasted their daemon"},

@@ -277,7 +277,10 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
         event.drain = id = record.gang().id();
         revision = ledger_.drains.revision(id);
       }
-      if (revision == 0) check_may_open_another(records_);
+      if (revision == 0) {
+        check_may_open_another(records_);
+        share_fingerprints_with_open_gangs(records_, *record.mutable_gang());
+      }
       cancel_overtaken_stagings(records_, record, transaction);
       ledger_.drains.put(transaction, id, revision, record);
     }

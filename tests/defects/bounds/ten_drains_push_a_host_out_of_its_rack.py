@@ -5,10 +5,7 @@ guests' pages. It passes its daemon_memory, cuts its peers off, and leaves its r
 control: the ten hosts are drained one after the other.
 """
 
-# Open: each drain has its own table of a host's resident pages.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: F12
+# Slow: it needs 13 GiB of memory.
 
 from full_host import DEFAULT_DAEMON_MIB, FULL, set_up
 from limits_lab import CONTROL, run, soon, subprocess

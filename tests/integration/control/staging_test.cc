@@ -106,6 +106,24 @@ TEST_F(StagingTest, AStagingIsNoDrain) {
   });
 }
 
+TEST_F(StagingTest, GangsHaveTheSameFingerprintsOnlyWhileTheyAreOpenTogether) {
+  test([&]() -> Task<> {
+    const api::Drain staging = co_await stage(staging_of("r1", "r3"));
+    const proto::Gang first = record(staging).gang();
+    api::DrainRequest asked = request("r2");
+    asked.add_to("r3");
+    const api::Drain drain = co_await start(asked);
+    EXPECT_NE(drain.id(), staging.id());
+    EXPECT_EQ(record(drain).gang().secret(), first.secret());
+    EXPECT_GE(record(drain).gang().fingerprint_bytes(), first.fingerprint_bytes());
+
+    co_await finish(drain);
+    co_await update(staging, api::UpdateDrain::CANCEL);
+    co_await finish(staging);
+    EXPECT_NE(record(co_await begin(staging_of("r1", "r3"))).gang().secret(), first.secret());
+  });
+}
+
 TEST_F(StagingTest, TheNextDrainAdoptsTheGangAndThePlacementUnderAnotherCoordinator) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await stage(staging_of("r1", "r3"));

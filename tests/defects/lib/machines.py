@@ -330,7 +330,7 @@ class Fleet:
             for each in 'control control-1={OUTSIDE}' 'admin alice' 'host --rack r01 {A}' 'host --rack r02 {B}'; do
               gangway certs issue . --role $each >/dev/null; done
             {LOCAL} {PACKAGING}/examples/client.toml >client.toml
-            {LOCAL} {PACKAGING}/examples/control.toml | sed 's/^copies = 2/copies = 1/; s|/var/lib/gangway-control|{self.folder}/control|' >control.toml
+            {LOCAL} {PACKAGING}/examples/control.toml | sed 's/edit-me/outside/; s/^copies = 2/copies = 1/; s|/var/lib/gangway-control|{self.folder}/control|' >control.toml
             mkdir ../control; tar -c ca.pem revoked.pem r0* | base64 -w0"""
         )[1]
         for name, words in (("store", ["store"]), ("coordinator", [])):

@@ -44,6 +44,11 @@ def test_guests_move_to_a_host_or_a_rack(lab):
     assert fleet.copies("web") == {B2: Copy("running", True, True)}
     assert "Moved 0 of 0" in run(lab, "vm", "move", "web", "--to", "r02")
     run(lab, "vm", "move", "web", "--to", B1)
+    first, second, _ = (each["id"] for each in ask(lab, "drains", "list"))
+    for verb in ("watch", "report"):
+        text = lab.gangway("drains", verb, first, status=3).stdout
+        assert f"web was moved to {B2}, but it runs on {B1}" in text and "NOT every guest" in text
+        lab.gangway("drains", verb, second)
 
     assert "a guest of its group, db" in run(lab, "vm", "move", "db-1", "--to", A2, status=3)
     run(lab, "vm", "move", "db-1", "db-2", "--to", "r02")

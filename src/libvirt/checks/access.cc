@@ -40,6 +40,13 @@ std::string text_of(const pugi::xpath_node& node) {
   return pugi::xpath_query(".").evaluate_string(node);
 }
 
+// libvirt only keeps the metadata.
+pugi::xml_document without_metadata(pugi::xml_node domain) {
+  pugi::xml_document document;
+  document.append_copy(domain).remove_child("metadata");
+  return document;
+}
+
 void add_paths(virConnectPtr connection, pugi::xml_node domain, std::set<std::string>& accesses) {
   std::map<std::pair<pugi::xml_node, pugi::xml_attribute>, std::string> kinds;
   for (const auto& [kind, paths] : kPaths) {
@@ -110,7 +117,7 @@ std::set<Path> system_media_of(virConnectPtr connection, pugi::xml_node domain) 
   for (const auto& found : copy.select_nodes("os/loader|devices/rng"))
     found.parent().remove_child(found.node());
   std::set<Path> media;
-  for (const std::string& access : accesses_of(connection, copy)) {
+  for (const std::string& access : path_accesses_of(connection, copy)) {
     if (!access.starts_with("read ")) continue;
     const Path real = resolved(access.substr(access.find(' ') + 1));
     const auto contains = [&](const Path& entry) { return is_within(real, entry); };
@@ -128,9 +135,8 @@ std::string why_no_medium(const Path& real, const Allowed& allowed) {
 }
 
 std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domain) {
-  pugi::xml_document document;
-  pugi::xml_node copy = document.append_copy(domain);
-  copy.remove_child("metadata");  // libvirt only keeps it
+  const pugi::xml_document document = without_metadata(domain);
+  const pugi::xml_node copy = document.first_child();
   remove_own_backing_labels(connection, copy);
   std::set<std::string> accesses = unknown_parts_of(copy);
   add_paths(connection, copy, accesses);
@@ -139,6 +145,12 @@ std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domai
     if (is_within(resolved(text_of(found)), "/dev"))
       accesses.insert(fmt::format("use {}/@template", found.parent().name()));
   }
+  return accesses;
+}
+
+std::set<std::string> path_accesses_of(virConnectPtr connection, pugi::xml_node domain) {
+  std::set<std::string> accesses;
+  add_paths(connection, without_metadata(domain).first_child(), accesses);
   return accesses;
 }
 

@@ -33,6 +33,8 @@ struct Allowed : std::vector<std::string> {
 };
 
 std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domain);
+// Only those that read, write or run a path. They take a fraction of the time to find.
+std::set<std::string> path_accesses_of(virConnectPtr connection, pugi::xml_node domain);
 
 // Completes "the host ...", or is empty if it allows the access.
 std::string why_forbidden(const std::string& access, const Allowed& allowed);

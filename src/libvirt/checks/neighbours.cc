@@ -114,7 +114,7 @@ std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
   pugi::xml_node copy = document.append_copy(domain);
   for (const pugi::xpath_node& disk : copy.select_nodes("devices/disk"))
     disk.node().remove_child("backingStore");
-  std::set<std::string> uses = accesses_of(connection, copy);
+  std::set<std::string> uses = path_accesses_of(connection, copy);
   std::erase_if(uses, [](const std::string& access) {
     return !access.starts_with("write ") && !access.starts_with("read ");
   });

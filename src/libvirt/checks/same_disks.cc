@@ -25,12 +25,23 @@ auto call(const std::string& uri, const std::string& uuid, auto work) {
   return Connection::shared(uri).call("looking at its disks", "disks of " + uuid, std::move(work));
 }
 
-std::string ask_about_tpm(const std::string& uri, const std::string& uuid,
-                          std::string (*ask)(pugi::xml_node)) {
-  return call(uri, uuid, [uuid, ask](virConnectPtr to) {
-    return ask(parse_xml(xml_of(get_domain(to, uuid))).child("domain"));
-  });
-}
+// One look at a running domain, for the work of a Connection's call. libvirtd needs about a
+// millisecond to write the XML, so all answers come from one copy of it.
+class Look {
+ public:
+  Look(virConnectPtr connection, const std::string& uuid)
+      : connection_(connection), domain_(get_domain(connection, uuid)) {}
+
+  pugi::xml_node xml() const { return xml_.child("domain"); }
+  std::vector<OpenDisk> disks(const guest::Process& qemu) const;
+  std::vector<uint64_t> sizes() const;
+  std::vector<unsigned> indexes() const;
+
+ private:
+  virConnectPtr connection_;
+  const DomainHandle domain_;
+  const pugi::xml_document xml_ = parse_xml(xml_of(domain_));
+};
 
 void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk>& after) {
   const auto text = [](const OpenDisk& disk) { return disk.facts.SerializeAsString(); };
@@ -130,66 +141,45 @@ void reach_by_descriptor(std::string& xml, const OpenDisk& disk) {
   xml = print_xml(document.first_child());
 }
 
-}  // namespace
-
-std::vector<OpenDisk> SourceDisks::find() const {
-  return call(uri_, uuid_, [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
-    const pugi::xml_document xml = parse_xml(xml_of(get_domain(to, uuid)));
-    check_variables_exist(xml.child("domain"));
-    return find_open_disks(to, xml.child("domain"), qemu);
-  });
+std::vector<OpenDisk> Look::disks(const guest::Process& qemu) const {
+  check_variables_exist(xml());
+  return find_open_disks(connection_, xml(), qemu);
 }
 
-// A later exchange changes what find() returns.
-std::vector<OpenDisk> SourceDisks::find_and_check() const {
-  return call(uri_, uuid_, [disks = find(), qemu = qemu_](virConnectPtr) {
-    check_not_exchanged(disks, qemu);
-    return disks;
-  });
-}
-
-std::vector<uint64_t> SourceDisks::find_sizes() const {
+std::vector<uint64_t> Look::sizes() const {
   static constexpr char kResizable[] =
-      "domain/devices/disk[not(readonly) and @type!='vhostuser' and source/@*[name()!='index' and "
+      "devices/disk[not(readonly) and @type!='vhostuser' and source/@*[name()!='index' and "
       "name()!='startupPolicy']]/target/@dev";
-  return call(uri_, uuid_, [uuid = uuid_](virConnectPtr to) {
-    const DomainHandle domain = get_domain(to, uuid);
-    const pugi::xml_document xml = parse_xml(xml_of(domain));
-    std::vector<uint64_t> sizes;
-    for (const pugi::xpath_node& target : xml.select_nodes(kResizable)) {
-      virDomainBlockInfo info{};
-      check(virDomainGetBlockInfo(domain.get(), target.attribute().value(), &info, 0));
-      sizes.push_back(info.capacity);
-    }
-    return sizes;
-  });
+  std::vector<uint64_t> sizes;
+  for (const pugi::xpath_node& target : xml().select_nodes(kResizable)) {
+    virDomainBlockInfo info{};
+    check(virDomainGetBlockInfo(domain_.get(), target.attribute().value(), &info, 0));
+    sizes.push_back(info.capacity);
+  }
+  return sizes;
 }
 
 // libvirt numbers each image that it gives to a QEMU, and never uses a number again.
-std::vector<unsigned> SourceDisks::find_indexes() const {
-  return call(uri_, uuid_, [uuid = uuid_](virConnectPtr to) {
-    const pugi::xml_document xml = parse_xml(xml_of(get_domain(to, uuid)));
-    std::vector<unsigned> indexes;
-    for (const pugi::xpath_node& index : xml.select_nodes("domain/devices/disk//@index"))
-      indexes.push_back(index.attribute().as_uint());
-    return indexes;
-  });
+std::vector<unsigned> Look::indexes() const {
+  std::vector<unsigned> indexes;
+  for (const pugi::xpath_node& index : xml().select_nodes("devices/disk//@index"))
+    indexes.push_back(index.attribute().as_uint());
+  return indexes;
 }
 
-void SourceDisks::check_as_opened() const {
-  if (find_indexes() != offered_indexes_)
-    throw Error(Error::kConflict, "its disks were changed during its move");
-  if (find_sizes() != offered_sizes_)
-    throw Error(Error::kConflict, "one of its disks was resized during its move");
-}
+}  // namespace
 
 // libvirt's XML lags behind a disk that is being plugged or unplugged, so this looks a few times.
 std::string SourceDisks::obstacle() const {
   constexpr int kLooks = 5;
+  const auto find_obstacle = [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
+    const Look look(to, uuid);
+    check_not_exchanged(look.disks(qemu), qemu);
+    return why_tpm_is_unmovable(look.xml());
+  };
   for (int look = 1;; ++look, std::this_thread::sleep_for(200ms)) {
     try {
-      find_and_check();
-      return ask_about_tpm(uri_, uuid_, why_tpm_is_unmovable);
+      return call(uri_, uuid_, find_obstacle);
     } catch (const Error& error) {
       if (error.kind() != Error::kConflict) return "";  // a move would fail, and be tried again
       if (look == kLooks) return error.what();
@@ -198,13 +188,17 @@ std::string SourceDisks::obstacle() const {
 }
 
 void SourceDisks::add_to(proto::DomainOffer& offer) {
-  offered_indexes_ = find_indexes();
-  offered_ = find_and_check();
+  const auto find = [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
+    const Look look(to, uuid);
+    const std::vector<OpenDisk> disks = look.disks(qemu);
+    check_not_exchanged(disks, qemu);  // a later exchange changes what disks() returns
+    return std::tuple(disks, look.indexes(), look.sizes(), identity_of_tpm(look.xml()));
+  };
+  std::tie(offered_, offered_indexes_, offered_sizes_, *offer.mutable_tpm()) =
+      call(uri_, uuid_, find);
   copied_.clear();
-  offered_sizes_ = find_sizes();
   for (const OpenDisk& disk : offered_)
     (*offer.add_disks() = disk.facts).set_modified(disk.modified);
-  offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
 }
 
 void SourceDisks::check_copies(const proto::DomainAnswer& answer) {
@@ -222,7 +216,25 @@ void SourceDisks::check_copies(const proto::DomainAnswer& answer) {
 }
 
 std::vector<OpenDisk> SourceDisks::check_unchanged() const {
-  std::vector<OpenDisk> disks = find();
+  return unless_changed(call(uri_, uuid_, [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
+    return Look(to, uuid).disks(qemu);
+  }));
+}
+
+std::vector<OpenDisk> SourceDisks::check_as_opened() const {
+  const auto find = [uuid = uuid_, qemu = qemu_, indexes = offered_indexes_,
+                     sizes = offered_sizes_](virConnectPtr to) {
+    const Look look(to, uuid);
+    if (look.indexes() != indexes)
+      throw Error(Error::kConflict, "its disks were changed during its move");
+    if (look.sizes() != sizes)
+      throw Error(Error::kConflict, "one of its disks was resized during its move");
+    return look.disks(qemu);
+  };
+  return unless_changed(call(uri_, uuid_, find));
+}
+
+std::vector<OpenDisk> SourceDisks::unless_changed(std::vector<OpenDisk> disks) const {
   check_equal(offered_, disks);
   check_not_rewritten(copied_, disks);
   return disks;

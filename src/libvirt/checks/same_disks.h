@@ -24,15 +24,12 @@ class SourceDisks {
   // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open
   // now.
   std::vector<OpenDisk> check_unchanged() const;
-  // Likewise, for what the destination's QEMU has read as it started, and never reads again: the
-  // size of a SCSI disk, say, or the key of an image that has since been made and opened anew.
-  void check_as_opened() const;
+  // The same, and also for what the destination's QEMU has read as it started, and never reads
+  // again: the size of a SCSI disk, say, or the key of an image that has since been made anew.
+  std::vector<OpenDisk> check_as_opened() const;
 
  private:
-  std::vector<OpenDisk> find() const;
-  std::vector<OpenDisk> find_and_check() const;
-  std::vector<uint64_t> find_sizes() const;
-  std::vector<unsigned> find_indexes() const;
+  std::vector<OpenDisk> unless_changed(std::vector<OpenDisk> disks) const;
 
   const std::string uri_;
   const std::string uuid_;

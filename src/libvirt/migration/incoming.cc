@@ -87,7 +87,7 @@ std::shared_ptr<void> keep_digests(const std::string& uri, const std::string& uu
                                    const std::string& checked) {
   const auto work = [checked](virConnectPtr to) {
     std::vector<Path> paths;
-    for (const std::string& access : accesses_of(to, parse_xml(checked).child("domain"))) {
+    for (const std::string& access : path_accesses_of(to, parse_xml(checked).child("domain"))) {
       if (access.starts_with("read ")) paths.emplace_back(access.substr(access.find(' ') + 1));
     }
     return expect_labelling(paths);

@@ -160,8 +160,7 @@ bool Outgoing::begin_attempt() {
     if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
     begun->check_before_start();
     check_no_obstacle(name_);
-    disks_.check_as_opened();
-    const std::vector<OpenDisk> open = disks_.check_unchanged();
+    const std::vector<OpenDisk> open = disks_.check_as_opened();
     for (const auto& each : tracked_) {
       if (const auto disk = each.second.lock()) disk->require_among(open);
     }

@@ -14,6 +14,15 @@ bool QemuHeap::write_at(uint64_t address, std::string_view text) const {
          ::process_vm_writev(qemu_.pid(), &here, 1, &there, 1, 0) == std::ssize(text);
 }
 
+// This call is twice as fast as /proc/PID/mem. It takes a pid, which may pass to another process.
+void QemuHeap::read_part(uint64_t address, size_t bytes, std::string& into) const {
+  into.resize(bytes);
+  const iovec here{into.data(), bytes};
+  const iovec there{reinterpret_cast<void*>(address), bytes};  // NOLINT(performance-no-int-to-ptr)
+  const ssize_t count = ::process_vm_readv(qemu_.pid(), &here, 1, &there, 1, 0);
+  into.resize(count > 0 && qemu_.is_alive() ? count : 0);
+}
+
 void QemuHeap::visit_parts(size_t more, const Visitor& visit) const {
   const auto visit_all = [&](uint64_t address, const std::string& part) {
     visit(address, part);
@@ -31,6 +40,7 @@ void QemuHeap::visit_parts_of(
     uint64_t begin, uint64_t end, size_t more,
     const std::function<bool(uint64_t, const std::string&)>& visit) const {
   constexpr uint64_t kMostAtOnce = 1024 * kGiB;  // so that its pages can be numbered
+  std::string part;
   for (; begin < end; begin += kMostAtOnce) {
     const guest::ProcessMemory memory(qemu_, {{begin, std::min(end - begin, kMostAtOnce)}});
     const auto pages = static_cast<PageNumber>(memory.pages());
@@ -42,7 +52,8 @@ void QemuHeap::visit_parts_of(
       offset =
           std::max(offset, (first - std::min<uint64_t>(first, more)) / kPartBytes * kPartBytes);
       const uint64_t bytes = std::min<uint64_t>(kPartBytes, end - begin - offset);
-      if (!visit(begin + offset, text_at(begin + offset, bytes + more))) return;
+      read_part(begin + offset, bytes + more, part);
+      if (!visit(begin + offset, part)) return;
     }
   }
 }

@@ -47,6 +47,8 @@ class QemuHeap {
   }
 
  private:
+  void read_part(uint64_t address, size_t bytes, std::string& into) const;  // as text_at()
+
   const guest::Process qemu_;
   const File memory_;
 };

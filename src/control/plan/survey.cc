@@ -27,6 +27,9 @@ constexpr double kMinWanted = 256;
 constexpr double kMaxWanted = 16384;
 constexpr size_t kMaxRacksAsked = 64;
 
+// For each guest. A host's first answer takes it about 0.1 s, for which the first move would wait.
+constexpr size_t kHostsAskedAhead = 4;
+
 // Typical of real memory, for a guest whose host did not answer.
 constexpr double kGuessedNonzero = 0.7;
 constexpr double kGuessedCompressed = 0.5;
@@ -97,9 +100,9 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, d
     sampling_ = placement::choose_sampling(guests.size(), pages,
                                            sources.size() * drain.cap_bits_per_second());
   }
-  // With so few hosts, the plan will need nearly all. Their first answers take longest.
+  // With so few hosts, the plan will need many of them. Their first answers take longest.
   const std::vector<std::string> only_hosts = hosts_of_only_rack(drain);
-  if (contents_.empty() && only_hosts.size() <= guests.size()) {
+  if (contents_.empty() && only_hosts.size() <= kHostsAskedAhead * guests.size()) {
     for (const std::string& host : only_hosts) {
       if (cluster_.records.has_libvirt(host) && cluster_.racks.live(host))
         hosts_->note_placed(guests.front(), host);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "libvirt/checks/foreign_xml.h"
+#include "libvirt/connection/xml.h"
 #include "libvirt/storage/open_disks.h"
 #include "support/scratch.h"
 
@@ -105,6 +106,16 @@ TEST(Access, FindsTheDataFileOfAnImageThatOnlyItsOwnerCanRead) {
     EXPECT_EQ(data_file_of(image), "/data");
     EXPECT_THROW(File::open(image, O_RDONLY), Error);
   });
+}
+
+TEST(Access, ToPathsIsTheSameWhetherOrNotTheRestIsSought) {
+  const pugi::xml_document xml =
+      parse_xml("<domain><metadata><a file='/kept'/></metadata><os><kernel>/k</kernel></os><odd/>" +
+                disk("/d") + "</domain>");
+  using testing::ElementsAre;
+  EXPECT_THAT(path_accesses_of(nullptr, xml.first_child()), ElementsAre("read /k", "write /d"));
+  EXPECT_THAT(accesses_of(nullptr, xml.first_child()),
+              ElementsAre("read /k", "use domain/odd", "write /d"));
 }
 
 TEST(Access, RefusesWhatReachesTheHost) {

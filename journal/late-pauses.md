@@ -83,7 +83,7 @@ Quick rounds do not rule that out, since a pause also waits for hosts that have 
 | Retry each such domain alone, one after another | A large drain has about ten of them, and they need only their own hosts to be quiet |
 | Count the stops from the last aborted move, as before | One guest that can never move [cleared every other's count](bugs/neighbours-aborts-let-a-domain-be-stopped-without-end.md) |
 
-**Its cost.** A drain in which a domain has had two late pauses ends one move later, and up to 5 s more. This was not timed at full size.
+**Its cost.** A drain in which a domain has had two late pauses ends one move later, and up to 5 s more. At full size it cost 20 s, so that stop now [waits only for half idle racks](full-size-schedule.md).
 
 ## What a cancellation cannot do
 

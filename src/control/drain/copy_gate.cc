@@ -1,56 +1,71 @@
 #include "control/drain/copy_gate.h"
 
-#include "control/plan/copy_comparison.h"
-
 namespace gangway::control {
 
 constexpr Duration kAskAgain = 250ms;
 constexpr Duration kAnswerTimeout = 10s;
 
-bool CopyGate::lets_pass(const LeavingGuest& entry, const std::string& host) {
+Comparing CopyGate::comparing_for(const LeavingGuest& entry) const {
   const proto::GuestRecord* guest = state_.cluster.records.guest(entry.name);
-  const Comparing comparing =
-      guest != nullptr ? comparing_for(guest->definition()) : Comparing::kNone;
-  // A redirected move cannot wait. After a failure, a file may have changed or been slow to read.
-  const Comparing least = host != entry.destination   ? Comparing::kOfNextBoot
-                          : entry.retry.attempts == 0 ? Comparing::kLikely
-                                                      : Comparing::kUnlikely;
-  if (comparing < least || value_at(passed_, entry.name) == Pass(host, entry.retry.attempts))
-    return true;
-  if (host == entry.destination && held_.insert(entry.name).second) state_.cluster.term.wake();
+  return guest != nullptr ? control::comparing_for(guest->definition()) : Comparing::kNone;
+}
+
+// After a failure, a file may have changed or been slow to read.
+bool CopyGate::applies_to(const LeavingGuest& entry) const {
+  return comparing_for(entry) >=
+         (entry.retry.attempts == 0 ? Comparing::kLikely : Comparing::kUnlikely);
+}
+
+bool CopyGate::lets_pass(const LeavingGuest& entry, const std::string& host) {
+  if (!applies_to(entry) || passed_.contains(question(entry, host))) return true;
+  if (host != entry.destination && asked_.contains(question(entry, host))) return false;
+  const auto [held, is_new] = held_.try_emplace(entry.name, host);
+  if (host == entry.destination) held->second = host;
+  if (is_new) state_.cluster.term.wake();
   return false;
+}
+
+bool CopyGate::has_yet_to_ask(const LeavingGuest& entry, const std::string& host) const {
+  return applies_to(entry) && !asked_.contains(question(entry, host));
+}
+
+bool CopyGate::lets_divert(const LeavingGuest& entry, const std::string& host) const {
+  return comparing_for(entry) < Comparing::kOfNextBoot || passed_.contains(question(entry, host));
 }
 
 void CopyGate::step() {
   if (held_.empty() || !asking_.is_due()) return;
-  const auto ask = [this, guests = std::exchange(held_, {})] { return ask_hosts(guests); };
+  const auto ask = [this, held = std::exchange(held_, {})] { return ask_hosts(held); };
   state_.start_task("comparing images", asking_.run(kAskAgain, ask));
 }
 
-Task<> CopyGate::ask_hosts(Names guests) {
+Task<> CopyGate::ask_hosts(Held held) {
   Plan plan;
-  for (const std::string& name : guests) {
+  for (const auto& [name, host] : held) {
     api::PlannedMove& move = plan.steps.emplace_back().move;
     move.set_guest(name);
     move.set_source(state_.guests.at(name).source);
-    move.set_destination(state_.guests.at(name).destination);
+    move.set_destination(host);
   }
   const CopyComparison found =
       co_await compare_copies(state_.cluster, state_.survey.hosts(), plan, now() + kAnswerTimeout);
   for (const Plan::Step& step : plan.steps) {
     const std::string& name = step.move.guest();
-    std::string& awaited = state_.guests.at(name).awaited_reading;
-    awaited.clear();
+    LeavingGuest& entry = state_.guests.at(name);
+    const std::string& host = step.move.destination();
+    asked_.insert(question(entry, host));
+    // A file that cannot be read is for the move to report.
+    if (!found.readings.contains(name) && !found.ruled_out.contains(name))
+      passed_.insert(question(entry, host));
+    entry.awaited_reading.clear();
+    if (host != entry.destination) continue;
     for (const auto& [reading, percent] : value_at(found.readings, name)) {
-      awaited =
+      entry.awaited_reading =
           fmt::format("{} is being read, to compare it with its copy ({}%)", reading, percent);
       if (percent <= furthest_[reading]) continue;
       furthest_[reading] = percent;
       state_.stall.restart(now());
     }
-    // A file that cannot be read is for the move to report.
-    if (awaited.empty() && !found.ruled_out.contains(name))
-      passed_[name] = {step.move.destination(), state_.guests.at(name).retry.attempts};
   }
   state_.cluster.term.wake();
 }

@@ -42,10 +42,7 @@ void Dispatcher::step() {
   if (std::exchange(was_crowded_out_, false) && !has_ordered_) state_.invalidate_plan();
   has_ordered_ = false;
   unplanned_rank_.reset();
-  steps_with_only_last_stops_ = std::min(steps_with_only_last_stops_ + 1, 2);
   for (const auto& [name, entry] : state_.guests) {
-    const bool has_move = entry.stage == Stage::kOrdered || entry.stage == Stage::kMoving;
-    if (has_move && !entry.retry.has_one_stop_left()) steps_with_only_last_stops_ = 0;
     if (entry.awaits_plan())
       unplanned_rank_ = std::max(unplanned_rank_.value_or(INT64_MIN),
                                  cluster_.rank(entry.definition, state_.record));
@@ -56,7 +53,7 @@ void Dispatcher::step() {
 // Withdraws what can no longer be done, and drops from the queue whatever has left it.
 void Dispatcher::prune_queue(Source& source) {
   source.queue.remove_if([&](LeavingGuest* entry) {
-    if (entry->stage == Stage::kOrdered && (!is_possible(*entry, entry->destination) ||
+    if (entry->stage == Stage::kOrdered && (!may_have_order(*entry, entry->destination) ||
                                             has_old_rules(*entry) || entry->awaits_manager()))
       withdraw(*entry);
     return entry->stage != Stage::kOrdered &&
@@ -72,10 +69,16 @@ bool Dispatcher::may_start(const LeavingGuest& entry, const std::string& host) {
   return fits;
 }
 
+bool Dispatcher::is_being_asked(const LeavingGuest& entry, const std::string& host) const {
+  if (!entry.is_domain || !suits(entry, host)) return false;
+  return is_possible(entry, host) ? copies_.has_yet_to_ask(entry, host)
+                                  : state_.survey.hosts().awaits_prompt_answer_of(host);
+}
+
 // Without an index of the rack's pages, a redirected move would send them all again.
 bool Dispatcher::may_divert(const LeavingGuest& entry, const std::string& host) const {
   return (entry.stage != Stage::kMoving || state_.record.gang().dedup() == proto::Gang::RACK) &&
-         suits(entry, host) && is_possible(entry, host);
+         suits(entry, host) && copies_.lets_divert(entry, host) && is_possible(entry, host);
 }
 
 bool Dispatcher::has_room(const LeavingGuest& entry, const std::string& host) const {
@@ -98,7 +101,6 @@ bool Dispatcher::suits(const LeavingGuest& entry, const std::string& host) const
 }
 
 // A guest that is retried alone waits for all other moves of its racks, and they then wait for it.
-// A domain's last stop waits for all moves of the drain but the other last stops.
 // No guest overtakes one of a higher rank that is only waiting for a plan, as after an abort.
 bool Dispatcher::is_its_turn(const LeavingGuest& entry) const {
   if (unplanned_rank_ && *unplanned_rank_ > cluster_.rank(entry.definition, state_.record))
@@ -107,10 +109,8 @@ bool Dispatcher::is_its_turn(const LeavingGuest& entry) const {
       (solo_->stage == Stage::kOrdered || solo_->stage == Stage::kMoving)) {
     return false;
   }
-  if (entry.retry.has_one_stop_left() &&
-      (steps_with_only_last_stops_ < 2 || now() < entry.retry.failed_at + kRestBeforeLastStop)) {
+  if (entry.retry.has_one_stop_left() && now() < entry.retry.failed_at + kRestBeforeLastStop)
     return false;
-  }
   return !entry.retry.needs_solo_retry() ||
          (idle_steps_ == 2 && !state_.has_moves() &&
           !state_.is_busy(cluster_.records.rack_of(entry.source)) &&
@@ -123,8 +123,13 @@ bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host)
          cluster_.why_held_on_host(entry.name, entry.source).empty() &&
          (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
          cluster_.records.may_enter(state_.record, host) &&
-         state_.survey.hosts().may_start(entry.name, host) && copies_.lets_pass(entry, host) &&
+         state_.survey.hosts().may_start(entry.name, host) &&
          cluster_.racks.reachable(cluster_.records.rack_of(host));
+}
+
+// An order is given and kept by the same rule, or it would be withdrawn at once.
+bool Dispatcher::may_have_order(const LeavingGuest& entry, const std::string& host) const {
+  return is_possible(entry, host) && copies_.lets_pass(entry, host);
 }
 
 bool Dispatcher::has_old_rules(const LeavingGuest& entry) const {
@@ -141,7 +146,7 @@ bool Dispatcher::may_act_on_old_rules() const {
 bool Dispatcher::is_due(const LeavingGuest& entry, const std::string& host) const {
   return entry.stage == Stage::kWaiting && !entry.awaits_manager() && !entry.retry.given_up() &&
          now() >= entry.retry.not_before && !awaits_its_last_host(entry) &&
-         cluster_.may_move_more(entry.definition.group()) && is_possible(entry, host) &&
+         cluster_.may_move_more(entry.definition.group()) && may_have_order(entry, host) &&
          !cluster_.has_yet_to_settle(entry.name, entry.source) &&
          !cluster_.has_yet_to_settle(entry.name, host) && !replanner_.is_worth_waiting_for(entry) &&
          cluster_.racks.expects(cluster_.records.rack_of(host), state_.id(),

@@ -19,6 +19,7 @@ class Dispatcher {
   // For the scheduler. `host` is the guest's destination, or another host of that rack. An earlier
   // start or diversion may have ruled this one out, and nothing is done then.
   bool may_start(const LeavingGuest& entry, const std::string& host);
+  bool is_being_asked(const LeavingGuest& entry, const std::string& host) const;
   bool start(LeavingGuest& entry, const std::string& host);
   bool may_divert(const LeavingGuest& entry, const std::string& host) const;
   void divert(LeavingGuest& entry, const std::string& host);  // an open move is redirected
@@ -37,6 +38,7 @@ class Dispatcher {
   void prune_queue(Source& source);
   bool is_due(const LeavingGuest& entry, const std::string& host) const;
   bool is_possible(const LeavingGuest& entry, const std::string& host) const;
+  bool may_have_order(const LeavingGuest& entry, const std::string& host) const;
   bool is_its_turn(const LeavingGuest& entry) const;
   bool awaits_its_last_host(const LeavingGuest& entry) const;
   bool awaits_calm(const LeavingGuest& entry, const std::string& host) const;
@@ -57,7 +59,6 @@ class Dispatcher {
   mutable CopyGate copies_{state_};
   const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
   int idle_steps_ = 0;  // at 2, the scheduler has had its chance and has started nothing
-  int steps_with_only_last_stops_ = 0;  // likewise, for all other moves
   // Since the last step.
   bool was_crowded_out_ = false;           // a guest's planned host no longer had the room
   std::optional<int64_t> unplanned_rank_;  // the highest of the guests that await a plan

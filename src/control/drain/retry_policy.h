@@ -14,8 +14,8 @@ namespace gangway::control {
 // loaded, or its handovers keep being undone. A guest that writes too fast for its limit on
 // slowdown gets one more attempt, alone.
 //
-// A domain is stopped in vain three times at most, unless hosts fail. Its last stop waits for the
-// drain's other moves, and then for calm hosts, so that a passing cause does not use it up.
+// A domain is stopped in vain three times at most, unless hosts fail. Its last stop waits for half
+// idle racks, and then for calm hosts, so that a passing cause does not use it up.
 class RetryPolicy {
  public:
   static constexpr uint32_t kMaxStopsInVain = 3;

@@ -23,8 +23,10 @@ class Step {
         return std::invoke(question, drain_of(guest), *entries_[guest], *names_[host]);
       };
     };
-    const Decision decision = decide(situation_, {.may_start = ask(&Dispatcher::may_start),
-                                                  .may_divert = ask(&Dispatcher::may_divert)});
+    const Decision decision =
+        decide(situation_, {.may_start = ask(&Dispatcher::may_start),
+                            .may_divert = ask(&Dispatcher::may_divert),
+                            .is_being_asked = ask(&Dispatcher::is_being_asked)});
     for (size_t guest = 0; guest < entries_.size(); ++guest)
       entries_[guest]->priority = decision.priorities[guest];
     for (const auto& [guest, host] : decision.diversions)
@@ -121,6 +123,7 @@ class Step {
                                        entry.manager >= LeavingGuest::Manager::kBusy,
                            .has_pages_there = entry.has_pages_there,
                            .wants_quiet_hosts = entry.retry.needs_quiet_hosts(),
+                           .is_last_try = entry.retry.has_one_stop_left(),
                            .rank = cluster_.rank(entry.definition, state.record),
                            .seconds_waiting = to_seconds(now() - entry.placed_at),
                            .keeps_failing = entry.is_retry(),

@@ -159,7 +159,8 @@ uint64_t HostChecks::news() {
 }
 
 bool HostChecks::awaits_prompt_answers() const {
-  return std::ranges::any_of(asking_, [&](const auto& name) { return !hosts_.at(name).is_late; });
+  return std::ranges::any_of(asking_,
+                             [&](const auto& name) { return awaits_prompt_answer_of(name); });
 }
 
 // ---- Asking

@@ -51,6 +51,9 @@ class HostChecks : public std::enable_shared_from_this<HostChecks> {
   uint64_t news();
   bool is_asking() const { return !asking_.empty(); }
   bool awaits_prompt_answers() const;
+  bool awaits_prompt_answer_of(const std::string& host) const {
+    return asking_.contains(host) && !hosts_.at(host).is_late;
+  }
 
  private:
   using Need = NeedAnswers::Need;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <span>
 #include <tuple>
 
 #include "control/scheduler/loads.h"
@@ -38,6 +37,7 @@ class Decider {
       if (should_leave_its_host(guests_[guest])) divert(guest);
     }
     start_moves();
+    start_last_tries();
     set_priorities();
     return std::move(decision_);
   }
@@ -95,7 +95,8 @@ class Decider {
     }
   }
 
-  // The plan has weighed much that this does not, so it is left only for a reason.
+  // The plan has weighed much that this does not, so it is left only for a reason. A better host's
+  // answer is awaited, since another guest can start meanwhile.
   std::optional<int> choose_destination(int number) const {
     const Guest& guest = guests_[number];
     const int planned = guest.destination;
@@ -110,9 +111,12 @@ class Decider {
       std::ranges::stable_sort(hosts, {}, [&](int host) {
         return std::pair(loads_.moves_of(host), -spare_memory_[host]);
       });
-      for (const int host : std::span(hosts).first(std::min(hosts.size(), kOtherHostsTried))) {
+      hosts.resize(std::min(hosts.size(), kOtherHostsTried));
+      for (const int host : hosts) {
         if (permissions_.may_start(number, host)) return host;
       }
+      const auto will_answer = [&](int host) { return permissions_.is_being_asked(number, host); };
+      if (std::ranges::any_of(hosts, will_answer)) return {};
     }
     if (has_room && permissions_.may_start(number, planned)) return planned;
     return {};
@@ -142,7 +146,7 @@ class Decider {
     std::map<std::tuple<int, int, int>, Line> by_path;
     for (int number = std::ssize(guests_) - 1; number >= 0; --number) {
       const Guest& guest = guests_[number];
-      if (guest.phase == Phase::kWaiting && has_room_on_path(guest))
+      if (guest.phase == Phase::kWaiting && !guest.is_last_try && has_room_on_path(guest))
         by_path[{guest.drain, guest.source, rack_of(guest.destination)}].push_back(number);
     }
     std::vector<Line> lines;
@@ -170,6 +174,47 @@ class Decider {
       }
       if (has_started) std::ranges::make_heap(lines, {}, of_next);
     }
+  }
+
+  // What has made its pauses late may lie anywhere in its racks. But it does not wait for a few
+  // slow hosts, which may need as long again as all the others.
+  void start_last_tries() {
+    std::map<int, std::vector<int>> by_drain;
+    for (int number = 0; number < std::ssize(guests_); ++number) {
+      const Guest& guest = guests_[number];
+      if (guest.phase == Phase::kWaiting && guest.is_last_try)
+        by_drain[guest.drain].push_back(number);
+    }
+    for (const auto& [drain, numbers] : by_drain) {
+      const std::vector<bool> is_calm = half_idle_racks(drain);
+      for (const int number : numbers) {
+        const Guest& guest = guests_[number];
+        if (is_calm[rack_of(guest.source)] && is_calm[rack_of(guest.destination)])
+          try_to_start(number);
+      }
+    }
+  }
+
+  // By rack: whether that drain's other moves leave most of its hosts and of its uplink alone.
+  std::vector<bool> half_idle_racks(int drain) const {
+    std::vector<int> moves(situation_.caps.size()), idle_over_busy(moves.size());
+    std::vector<bool> is_busy(situation_.hosts.size());
+    for (const Guest& guest : guests_) {
+      const bool is_open = guest.phase != Phase::kWaiting && guest.phase != Phase::kEnding;
+      if (guest.drain != drain || !is_open || guest.is_last_try) continue;
+      for (const int host : {guest.source, guest.destination}) {
+        is_busy[host] = true;
+        ++moves[rack_of(host)];
+      }
+    }
+    for (int host = 0; host < std::ssize(is_busy); ++host)
+      idle_over_busy[rack_of(host)] += is_busy[host] ? -1 : 1;
+    std::vector<bool> is_calm(moves.size());
+    for (size_t rack = 0; rack < moves.size(); ++rack) {
+      is_calm[rack] =
+          idle_over_busy[rack] > 0 && 2 * moves[rack] < moves_for_cap(situation_.caps[rack]);
+    }
+    return is_calm;
   }
 
   bool try_to_start(int number) {

@@ -6,11 +6,13 @@
 //   longer, while its guest goes on writing. A move that is slow, or about to end, counts for less.
 // - The next move comes from the source with most work left, and so does the next grant. So the
 //   sources finish together, and a slow one is busy from the start.
-// - A move that would otherwise end last is *critical*, and starts even if the uplink is full.
+// - A move that would otherwise end last is *critical*, and starts even if the uplink is full,
+//   unless its source has several others.
 // - A move goes to its planned host, unless that host is behind its neighbours.
 // - A guest of a higher rank starts first, and has its uplinks to itself while it can fill them.
 // - A host runs fewer domains' moves while it is short of cores, since libvirtd and QEMU have no
 //   priority in a pause.
+// - A domain's last try comes after its source's other guests, and once its racks are half idle.
 #pragma once
 
 #include <cstdint>
@@ -70,6 +72,7 @@ struct Situation {
     bool is_bound = false;              // it can go to no other host
     bool has_pages_there = false;       // from a staging, or from an earlier attempt
     bool wants_quiet_hosts = false;     // it shares its cores with no other domain's move
+    bool is_last_try = false;           // one more late pause would leave it behind
     int64_t rank = 0;                   // as ClusterView::rank()
     double seconds_waiting = 0;         // since a plan has placed it
     bool keeps_failing = false;         // its attempts do
@@ -100,6 +103,8 @@ struct Decision {
 // only about what would otherwise be decided.
 struct Permissions {
   std::function<bool(int guest, int host)> may_start, may_divert;
+  // For a host to which it may not start: whether that is only for want of an answer that is due.
+  std::function<bool(int guest, int host)> is_being_asked;
 };
 
 Decision decide(const Situation& situation, const Permissions& permissions);

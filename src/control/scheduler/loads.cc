@@ -36,6 +36,9 @@ constexpr int kMoreEmulated = 20;
 // outlast the drain. Moves that wait for the uplink show too little, so that speed has a floor.
 constexpr double kCriticalMargin = 4;
 constexpr double kLeastBestSpeed = 100e6;
+// A source with this many moves starts no critical one. Near the end all are critical, and they
+// would only slow each other down (journal/full-size-schedule.md).
+constexpr int kEnoughForCritical = 3;
 
 // A guest is a heavy writer if its writes take this share of the cap. Two of them might both fail
 // to converge where either would alone, so the second waits for the first.
@@ -183,7 +186,8 @@ bool Loads::has_room_on_path(const Guest& guest) const {
     return false;
   }
   const double speed = std::max(racks_[from].best_speed, kLeastBestSpeed);
-  if (kCriticalMargin * guest.work / speed > seconds_left) return true;
+  const bool is_critical = kCriticalMargin * guest.work / speed > seconds_left;
+  if (is_critical && hosts_[guest.source].moves < kEnoughForCritical) return true;
   if (!guest.is_domain && racks_[from].emulated >= moves_for_cap(cap) + kMoreEmulated) return false;
   if (from == to) return true;
   // A drain's first move does not wait for those of a longer one.
@@ -198,8 +202,9 @@ bool Loads::has_room(int number, const Guest& guest) const {
   const Situation::Host& host = situation_.hosts[number];
   const int most_unproven = std::max<int>(kLeastUnproven, host.cores / 4);
   if (!has_a_slot(number, guest) || hosts_[number].unproven >= most_unproven) return false;
-  return !guest.is_domain ||
-         (has_cores(number, guest) && (!has_enough_to_send(number) || fits_between(number, guest)));
+  if (!guest.is_domain) return true;
+  return has_cores(number, guest) && (!has_enough_to_send(number) || fits_between(number, guest) ||
+                                      shares_an_uplink_with_many(guest));
 }
 
 bool Loads::has_a_slot(int number, const Guest& guest) const {
@@ -218,6 +223,14 @@ bool Loads::has_enough_to_send(int number) const {
   if (situation_.hosts[number].strain == Strain::kNone || host.measured == 0) return false;
   const bool is_running_out = host.work_left < kLookaheadForDomain * host.work_per_second;
   return host.measured + host.unproven >= 2 && (!is_running_out || host.unproven >= 2);
+}
+
+// Each move then gets only its share of the uplink, and two of those keep no host busy. A host that
+// has lost cores to others seems busy all the same, and would fall ever further behind.
+bool Loads::shares_an_uplink_with_many(const Guest& guest) const {
+  const int from = rack_of(guest.source), to = rack_of(guest.destination);
+  return from != to && (2 * racks_[from].out > moves_for_cap(situation_.caps[from]) ||
+                        2 * racks_[to].in > moves_for_cap(situation_.caps[to]));
 }
 
 // A small domain's move is mostly libvirt's work, and leaves the uplink idle. So it runs beside the

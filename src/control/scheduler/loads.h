@@ -63,6 +63,7 @@ class Loads {
   bool is_excused(const Guest& guest) const;
   bool is_heavy_writer(const Guest& guest) const;
   bool has_enough_to_send(int host) const;
+  bool shares_an_uplink_with_many(const Guest& guest) const;
   bool fits_between(int host, const Guest& guest) const;
   bool has_cores(int host, const Guest& guest) const;
 

@@ -13,8 +13,8 @@ using testing::Not;
 
 class CopyComparisonTest : public CoordinatorTest {
  protected:
-  void start_domain(const std::string& name, uint64_t number) {
-    proto::GuestDefinition& domain = racks_->start_domain("r3-h01", name, number, kGuest);
+  void start_domain(const std::string& name, uint64_t number, const std::string& host = "r3-h01") {
+    proto::GuestDefinition& domain = racks_->start_domain(host, name, number, kGuest);
     domain.mutable_libvirt()->add_needs("content local-1/2 /images/base.img");
     for (const std::string& need : more_needs_) domain.mutable_libvirt()->add_needs(need);
   }
@@ -109,6 +109,26 @@ TEST_F(CopyComparisonTest, ADrainOrdersNoMoveToAHostWithAnotherImageForTheNextBo
     co_await prepare();
     EXPECT_THAT((co_await drain("r3-h01", "r2")).DebugString(), HasSubstr("with other content"));
     EXPECT_TRUE(control_->ledger.moves.all().empty());
+  });
+}
+
+// A source that hears nothing from a host gets no second move to it, so some leave their plan.
+TEST_F(CopyComparisonTest, AnOrderToAHostThatThePlanDidNotChooseIsNotWithdrawn) {
+  test([&]() -> Task<> {
+    constexpr int kSources = 2, kHosts = 8, kDomains = 32;
+    answers_["duplicate"] = answers_["original"] = "=12";
+    co_await prepare();
+    co_await racks_->add_rack("from", kSources, kDomains * kGuest, /*with_libvirt=*/true);
+    co_await racks_->add_rack("to", kHosts, kDomains * kGuest, /*with_libvirt=*/true);
+    for (int i = 0; i < kDomains; ++i)
+      start_domain(fmt::format("d{}", i), 10 + i, fmt::format("from-h0{}", 1 + i % kSources));
+    co_await eventually([&] { return guests_in("from") == kDomains && racks_->cap("to") > 0; });
+    racks_->progress.set_is_silent(true);
+    api::DrainRequest slow = request("from", "to");
+    slow.set_cap_bits_per_second(300'000'000);
+    EXPECT_EQ((co_await finish(co_await start(slow))).moves().committed(), kDomains);
+    for (const auto& [name, move] : control_->ledger.moves.readable())
+      EXPECT_NE(move.record.outcome(), proto::MoveRecord::NEVER_OPENED) << move.record.guest();
   });
 }
 

@@ -52,7 +52,8 @@ class SchedulerTest : public testing::Test {
   }
   Decision decision() {
     const auto may = [&](int guest, int host) { return !forbidden_.contains({guest, host}); };
-    return decide(situation_, {may, may});
+    const auto is_asked = [&](int guest, int host) { return asked_.contains({guest, host}); };
+    return decide(situation_, {may, may, is_asked});
   }
   // Carries out a decision, and returns how many moves it has started.
   size_t start() {
@@ -79,6 +80,7 @@ class SchedulerTest : public testing::Test {
 
   Situation situation_;
   std::set<std::pair<int, int>> forbidden_;  // a guest, and a host
+  std::set<std::pair<int, int>> asked_;      // those of them that have yet to answer
 };
 
 // ---- Ranks
@@ -198,6 +200,16 @@ TEST_F(SchedulerTest, AMoveThatWouldEndLastStartsEvenIfTheUplinkIsFull) {
   for (const int number : {0, 1, 2, 3}) guest(number).phase = Phase::kSending;
   show_pace({.share_per_second = 0.5, .waiting = 1});
   EXPECT_EQ(start(), 0) << "these hosts are fast";
+}
+
+TEST_F(SchedulerTest, ASourceWithSeveralMovesStartsNoCriticalOne) {
+  add(8, 1);
+  for (const int number : {0, 1, 2, 3}) guest(number).phase = Phase::kSending;
+  add(6, 0, 8.0 * kGiB);
+  for (Guest& each : situation_.guests) each.bytes_left = 200e6;
+  show_pace(kWaitsForTheUplink);
+  EXPECT_EQ(start(), 3);
+  EXPECT_EQ(open_at(0), 3);
 }
 
 TEST_F(SchedulerTest, ASourceThatHangsDoesNotKeepOthersFromTheUplink) {
@@ -370,6 +382,21 @@ TEST_F(SchedulerTest, ABusyHostGetsItsNextLargeMoveJustInTime) {
   EXPECT_EQ(start(), 2);
 }
 
+TEST_F(SchedulerTest, ABusySourceThatIsBehindGetsMoreMovesOnAnUplinkThatManyShare) {
+  set_cap(kHighCap);
+  add_to_each_source(20);
+  start();
+  show_pace(kWaitsForTheUplink);
+  for_open_moves([](Guest& each) {
+    if (each.source >= kHosts - 4) each.phase = Phase::kEnding;
+  });
+  add(10, 0);
+  host(0).strain = Strain::kBusy;
+  EXPECT_EQ(open_at(0), 2);
+  start();
+  EXPECT_EQ(open_at(0), 6);
+}
+
 TEST_F(SchedulerTest, ABusyHostSendsAFewSmallDomainsBesideItsLargeOnes) {
   set_cap(kHighCap);
   add(6, 0, 8 * kGiB);
@@ -402,6 +429,28 @@ TEST_F(SchedulerTest, AMoveCanHaveItsMachinesToItself) {
   EXPECT_EQ(guest(1).phase, Phase::kSending);
 }
 
+TEST_F(SchedulerTest, ALastTryWaitsForHalfIdleRacksButNotForAFewSlowHosts) {
+  set_cap(kHighCap);
+  for (int source = 1; source <= kHosts / 2; ++source) add(1, source, kGiB, kTo + source % 4);
+  Guest& last = add(1, 0, kGiB, kTo + 9);
+  last.is_last_try = last.wants_quiet_hosts = true;
+  EXPECT_EQ(start(), kHosts / 2);
+  guest(0).phase = Phase::kEnding;
+  set_cap(kLowCap);
+  EXPECT_EQ(start(), 0) << "the uplink is full";
+  set_cap(kHighCap);
+  EXPECT_THAT(decision().starts, ElementsAre(Sending{kHosts / 2, kTo + 9}));
+}
+
+TEST_F(SchedulerTest, ALastTryComesAfterTheOtherGuestsOfItsSource) {
+  set_cap(kHighCap);
+  Guest& last = add(1, 0);
+  last.is_last_try = last.wants_quiet_hosts = true;
+  add(2, 0);
+  EXPECT_EQ(start(), 2);
+  EXPECT_EQ(guest(0).phase, Phase::kWaiting);
+}
+
 // ---- Destinations
 
 TEST_F(SchedulerTest, AGuestLeavesItsPlannedHostOnlyIfThatIsBehind) {
@@ -418,6 +467,19 @@ TEST_F(SchedulerTest, AGuestLeavesItsPlannedHostOnlyIfThatIsBehind) {
   EXPECT_THAT(decision().starts, ElementsAre(Sending{2, kTo + 1}));
   guest(2).has_pages_there = true;
   EXPECT_THAT(decision().starts, ElementsAre(Sending{2, kTo})) << "a retry returns to its host";
+}
+
+TEST_F(SchedulerTest, AGuestWhoseHostIsBehindAwaitsTheAnswerOfABetterOne) {
+  set_cap(kHighCap);
+  add(2, 0, kGiB, kTo);
+  start();
+  show_pace(kCrawls);
+  add(1, 1, kGiB, kTo);
+  for (int other = kTo + 1; other < kTo + kHosts; ++other) forbidden_.insert({2, other});
+  asked_ = forbidden_;
+  EXPECT_THAT(decision().starts, IsEmpty());
+  asked_.clear();
+  EXPECT_THAT(decision().starts, ElementsAre(Sending{2, kTo})) << "they have all refused";
 }
 
 TEST_F(SchedulerTest, AGuestTakesNoMemoryThatThePlanHasGivenToAnother) {

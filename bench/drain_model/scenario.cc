@@ -89,15 +89,16 @@ class Reader {
 
   void add_guest(Node family) {
     const uint64_t memory = size_of(family["memory"]);
-    Scenario::Guest guest{.hot_bytes = family["hot"].value_or(0.05) * memory};
+    const uint64_t used = family["qemu"]["uses"] ? size_of(family["qemu"]["uses"]) : memory;
+    Scenario::Guest guest{.hot_bytes = family["hot"].value_or(0.05) * used};
     double own = 1 - family["zero"].value_or(0.0);
     if (const toml::table* pools = family["pools"].as_table()) {
       for (const auto& [name, share] : *pools) {
-        draw_from_pool(name.str(), share.value_or(0.0) * memory, guest);
+        draw_from_pool(name.str(), share.value_or(0.0) * used, guest);
         own -= share.value_or(0.0);
       }
     }
-    for (int i = std::lround(own * memory / piece_); i > 0; --i) {
+    for (int i = std::lround(own * used / piece_); i > 0; --i) {
       guest.pieces.push_back({++last_private_, piece_ / family["compress"].value_or(1.0)});
     }
     std::ranges::shuffle(guest.pieces, random_);

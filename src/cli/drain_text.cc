@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/staging_text.h"
 #include "cli/text.h"
+#include "cli/unlisted.h"
 #include "ledger/rules/outcome.h"
 
 namespace gangway::cli {
@@ -65,6 +66,8 @@ std::string slow_hosts(const api::Drain& drain, bool with_recovered) {
     hosts.push_back(fmt::format("{} ({}{})", host.name(), host.slow(),
                                 host.recovered() ? ", for a while" : ""));
   }
+  if (with_recovered)  // it is not known whether the unlisted ones have
+    hosts.resize(hosts.size() + ledger::count_unlisted(drain, "slow_hosts", hosts.size()));
   return first_few(hosts, kMaxSlowHostsShown);
 }
 
@@ -81,7 +84,8 @@ std::string describe_moving(const api::Drain& drain, int most, std::string_view 
   Columns columns;
   for (const api::MovingGuest& guest : drain.moving() | std::views::take(most))
     columns.add(row_of(guest));
-  const int more = drain.moving_size() - most;
+  const int unlisted = ledger::count_unlisted(drain, "moving", drain.moving_size());
+  const int more = drain.moving_size() - std::min(most, drain.moving_size()) + unlisted;
   return columns.text(indent) + (more > 0 ? fmt::format("{}and {} more\n", indent, more) : "");
 }
 
@@ -157,8 +161,10 @@ std::string describe_losses(const api::Drain& drain) {
                                                        domain.destination(), domain.reason());
   }
   const auto named = std::ranges::count(drain.lost(), "", &api::Straggler::destination);
-  if (drain.moves().lost() > named)
-    text += fmt::format("DOWN: {} more.\n", drain.moves().lost() - named);
+  const int64_t down = std::max<int64_t>(0, drain.moves().lost() - named);
+  if (down > 0) text += fmt::format("DOWN: {} more.\n", down);
+  if (const int64_t more = ledger::count_unlisted(drain, "lost", drain.lost_size()); more > down)
+    text += fmt::format("RESTARTED: {} more.\n", more - down);
   for (const api::Straggler& domain : drain.unknown())
     text += fmt::format("UNKNOWN {}: {}.\n", domain.guest(), domain.reason());
   if (const int64_t more = int64_t{drain.moves().unknown()} - drain.unknown_size(); more > 0)
@@ -174,7 +180,8 @@ std::string verdict_on_routes(const api::Drain& drain) {
                       : !ledger::is_done(drain) ? "When it ended, NOT every guest was"
                       : drain.gone().empty()    ? "Every guest is"
                                                 : "Every other guest is";
-  return fmt::format("{}{} on {}.\n", describe_gone(drain.gone()), which, joined(drain.to()));
+  return fmt::format("{}{}{} on {}.\n", describe_gone(drain.gone()),
+                     and_more(drain, "gone", drain.gone_size()), which, joined(drain.to()));
 }
 
 std::string task_of(const api::Drain& drain) {
@@ -189,6 +196,7 @@ std::string verdict(const api::Drain& drain) {
   std::string text = describe_losses(drain);
   for (const api::Straggler& domain : drain.stranded())
     text += fmt::format("STRANDED {}: {}.\n", domain.guest(), domain.reason());
+  text += and_more(drain, "stranded", drain.stranded_size());
   if (drain.kind() != DrainRecord::EMPTY_PLACES) return text + verdict_on_routes(drain);
   if (drain.state() != DrainRecord::FINISHED) {
     return text + fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(),
@@ -199,11 +207,12 @@ std::string verdict(const api::Drain& drain) {
                         format_bytes(bytes));
   }
   text += describe_definitions(drain.definitions());
-  if (!drain.inactive_domains().empty()) {
-    text +=
-        fmt::format("These domains are defined there but do not run, and were not moved:\n  {}\n",
-                    fmt::join(drain.inactive_domains(), "\n  "));
-  }
+  text += and_more(drain, "definitions", drain.definitions_size());
+  std::string inactive;
+  for (const std::string& domain : drain.inactive_domains()) inactive += "  " + domain + "\n";
+  inactive += and_more(drain, "inactive_domains", drain.inactive_domains_size());
+  if (!inactive.empty())
+    text += "These domains are defined there but do not run, and were not moved:\n" + inactive;
   if (drain.safe_to_switch_off())
     return text + fmt::format("Safe to switch off: {}.\n", places(drain));
   if (drain.safe_unix_ms() != 0) {
@@ -399,6 +408,7 @@ std::string describe_outcome(const api::Drain& drain, Detail detail) {
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
   }
+  text += and_more(drain, "refusals", drain.refusals_size());
   if (!drain.shut_down().empty())
     text += fmt::format("Shut down, since they could not move: {}.\n", joined(drain.shut_down()));
   if (!drain.stalled_on().empty()) {

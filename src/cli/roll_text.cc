@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/drain_text.h"
 #include "cli/text.h"
+#include "cli/unlisted.h"
 
 namespace gangway::cli {
 namespace {
@@ -117,6 +118,7 @@ std::string describe_roll(const Roll& roll) {
       stayed += fmt::format("  {}{}{}: {}\n", guest.guest(), guest.source().empty() ? "" : " on ",
                             guest.source(), guest.reason());
     }
+    stayed += and_more(rack, "stayed", rack.stayed_size());
   }
   return fmt::format("\n{}\n{}Roll {} is {}: {} of {} done, in {}.\n{}", racks.text(), stayed,
                      roll.id(), state_of(roll), count_done(roll),

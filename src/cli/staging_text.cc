@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "cli/drain_text.h"
 #include "cli/text.h"
+#include "cli/unlisted.h"
 
 namespace gangway::cli {
 namespace {
@@ -38,6 +39,7 @@ std::string describe_staging(const api::Drain& staging) {
                         guest.guest().empty() ? "what runs" : guest.guest(), guest.source(),
                         guest.reason());
   }
+  text += and_more(staged, "shortfalls", staged.shortfalls_size());
   if (!is_staged(staging))
     return text + fmt::format("Staging {} is {}.\n", staging.id(), state_of(staging));
   return text + fmt::format("No guest has moved. `gangway drain {}` will use {} until {}.\n",

@@ -60,14 +60,17 @@ export function drawCordons(status) {
 }
 
 export function drawStayed(drain) {
-  const rows = (guests, what) => guests.map(guest => [guest.guest, guest.source, what, guest.reason]);
+  const rows = (guests, what, total = 0) => [
+    ...guests.map(guest => [guest.guest, guest.source, what, guest.reason]),
+    ...total > guests.length ? [[`and ${total - guests.length} more`, '', what, '']] : [],
+  ];
   drawRows('stayed', !drain ? [] : [
-    ...rows(drain.lost.filter(guest => !guest.destination), 'down'),
-    ...rows(drain.unknown, 'unknown'),
-    ...rows(drain.stranded, 'stranded'),
-    ...rows(drain.refusals, 'stayed'),
-    ...rows(drain.gone, 'gone'),
-    ...rows(drain.kind === 'STAGE_PAGES' ? drain.staged.shortfalls : [], 'not staged'),
+    ...rows(drain.lost.filter(guest => !guest.destination), 'down', drain.moves.lost),
+    ...rows(drain.unknown, 'unknown', drain.totals.unknown),
+    ...rows(drain.stranded, 'stranded', drain.totals.stranded),
+    ...rows(drain.refusals, 'stayed', drain.totals.refusals),
+    ...rows(drain.gone, 'gone', drain.totals.gone),
+    ...drain.kind === 'STAGE_PAGES' ? rows(drain.staged.shortfalls, 'not staged', drain.staged.totals.shortfalls) : [],
     ...drain.shut_down.map(guest => [guest, '', 'shut down', 'it could not move']),
   ]);
 }

@@ -1,6 +1,7 @@
 #include "base/names.h"
 #include "cli/command.h"
 #include "cli/text.h"
+#include "ledger/rules/guests.h"
 
 namespace gangway::cli {
 namespace {
@@ -128,8 +129,10 @@ void status(Invocation& invocation, const Options&) {
   columns.add({"Guests", describe_guests(status) + aside("down on", with_losses)});
   for (const api::HostStatus& host : status.hosts()) {
     if (host.unmanaged_guests().empty()) continue;
-    columns.add({"", fmt::format("UNMANAGED on {}: {}; see its log", host.name(),
-                                 fmt::join(host.unmanaged_guests(), ", "))});
+    const bool is_full = host.unmanaged_guests_size() >= ledger::kMaxUnmanagedNames;
+    columns.add({"", fmt::format("UNMANAGED on {}: {}{}; see its log", host.name(),
+                                 fmt::join(host.unmanaged_guests(), ", "),
+                                 is_full ? ", and perhaps more" : "")});
   }
   if (images.images() > 0) {
     columns.add(

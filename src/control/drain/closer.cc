@@ -181,16 +181,15 @@ Task<> Closer::close() {
   summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty() &&
                                  on_hosts.empty());
   if (empty) summary.set_not_safe_because(on_hosts);
-  for (std::string& domain : inactive_domains(cluster_, record)) {
-    summary.add_inactive_domains(std::move(domain));
-  }
-  *summary.mutable_gone() = gone_guests(cluster_.records, sightings_, summary);
+  update_inactive_domains(cluster_, record, summary);
+  update_gone_guests(cluster_.records, sightings_, summary);
   if (safe) summary.set_safe_unix_ms(unix_ms());
   shutdowns_.add_to(summary);
   definitions_.add_to(summary);
   add_resends(resends, summary);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
+  summary.mutable_totals()->erase("stragglers");
   summary.clear_waiting_for();
   summary.mutable_forecasts()->Add(state_.forecast.history().begin(),
                                    state_.forecast.history().end());

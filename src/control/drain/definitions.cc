@@ -4,6 +4,7 @@
 #include "control/fleet/tombstone.h"
 #include "control/plan/planner.h"
 #include "control/state/cordon_text.h"
+#include "ledger/rules/bounded_lists.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/questions.h"
@@ -221,8 +222,7 @@ void ForeseenDefinitions::add_traffic_to(api::Plan& plan, const Records& records
 
 Task<ForeseenDefinitions> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
                                               PlannedNames planned, Time deadline) {
-  std::vector<Domain> domains = shut_off_domains(cluster, drain);
-  domains.resize(std::min<size_t>(domains.size(), kMaxListed));
+  const std::vector<Domain> domains = shut_off_domains(cluster, drain);
   ForeseenDefinitions foreseen;
   DefinitionList& list = foreseen.list;
   std::set<std::pair<std::string, std::string>> brought;  // racks, with the paths of their bases
@@ -374,7 +374,6 @@ void Definitions::add_to(api::Drain& summary) const {
   for (const Domain& domain : shut_off_domains(cluster_, state_.record)) {
     const std::string& reason = value_at(ended_, domain);
     if (domain.is_elsewhere_too && reason.empty()) continue;
-    if (summary.definitions_size() == kMaxListed) return;
     *summary.add_definitions() =
         entry_of(domain, reason.empty() ? "the drain ended first" : reason);
   }
@@ -382,14 +381,15 @@ void Definitions::add_to(api::Drain& summary) const {
     const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
     if (const uint64_t resent = move.received().disk_bytes_resent(); resent > 0)
       summary.mutable_pages()->set_disk_bytes_resent(summary.pages().disk_bytes_resent() + resent);
-    if (move.outcome() != proto::MoveRecord::COMMITTED || summary.definitions_size() == kMaxListed)
-      continue;
+    if (move.outcome() != proto::MoveRecord::COMMITTED) continue;
     api::Straggler& entry = *summary.add_definitions();
     entry.set_guest(excerpt(move.domain().definition().libvirt().name()));
     entry.set_source(move.source());
     entry.set_destination(move.destination());
     entry.set_disk_bytes(move.received().disk_bytes());
   }
+  // Those that stay come first, since the exit status goes by them.
+  ledger::cut_short(summary, "definitions", summary.mutable_definitions(), kMaxListed);
 }
 
 }  // namespace gangway::control

@@ -24,7 +24,6 @@ namespace {
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
 constexpr int kMostPlansForDeadline = 3;
 constexpr uint64_t kNoCap = 100'000'000'000'000;
-constexpr size_t kMaxObstacles = 20;
 // These count from the dry run's start. `gangway` waits 30 s for a plan.
 constexpr Duration kWaitForReadings = 10s;
 constexpr Duration kWaitForHosts = 20s;
@@ -98,14 +97,13 @@ std::string why_pause_is_out_of_reach(const ClusterView& cluster, const proto::D
 }
 
 // What would keep a drain from ending as safe if it were started now, apart from the guests that
-// its plan refuses. It names the first few such things.
+// its plan refuses.
 Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain,
                         const SafetyEvidence& evidence) {
   const Records& records = cluster.records;
   Names obstacles;
   const auto note = [&](const std::string& guest, const std::string& reason) {
-    if (!reason.empty() && obstacles.size() < kMaxObstacles)
-      obstacles.insert(guest + ": " + reason);
+    if (!reason.empty()) obstacles.insert(guest + ": " + reason);
   };
   note("store", why_former_hosts_are_awaited(records));
   Names needing;  // the guests that need one of its hosts
@@ -324,7 +322,7 @@ Task<api::RollPlan::Rack> foresee_rack(ClusterView& cluster, std::string name) {
   *rack.mutable_shut_down() = plan.shut_down();
   *rack.mutable_obstacles() = plan.obstacles();
   for (const api::PlannedMove& move : plan.moves()) {
-    if (plan.shut_down().empty() && std::cmp_less(rack.obstacles_size(), kMaxObstacles))
+    if (plan.shut_down().empty())
       rack.add_obstacles(fmt::format("{}: {}", move.guest(), move.refused()));
   }
   for (std::string& domain : inactive_domains(cluster, drain))
@@ -399,18 +397,17 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     *plan.totals.add_moves() = std::move(step.move);
   }
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
-  for (const std::string& obstacle : plan.totals.obstacles()) {
-    if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
-  }
+  obstacles.insert(plan.totals.obstacles().begin(), plan.totals.obstacles().end());
   plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
   definitions.add_traffic_to(plan.totals, cluster.records);
   *plan.totals.mutable_definitions() = definitions.list;
-  std::vector<std::string> staying = inactive_domains(cluster, drain);
+  Names to_move;
   for (const api::Straggler& domain : plan.totals.definitions()) {
-    if (!domain.destination().empty())
-      std::erase(staying, domain.guest() + " on " + domain.source());
+    if (!domain.destination().empty()) to_move.insert(domain.guest() + " on " + domain.source());
   }
-  plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
+  for (std::string& domain : inactive_domains(cluster, drain)) {
+    if (!to_move.contains(domain)) plan.totals.add_inactive_domains(std::move(domain));
+  }
   if (!is_routed(drain)) foresee_shutdowns(cluster, stuck, plan.totals);
   if (deadline_seconds > 0) {
     judge_deadline(cluster.records, others, plan.totals, deadline_seconds);

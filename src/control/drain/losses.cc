@@ -1,6 +1,7 @@
 #include "control/drain/losses.h"
 
 #include "control/fleet/roll_call.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
@@ -102,7 +103,6 @@ void Losses::add_to(api::Drain& progress) const {
     if (!uuid.empty() && !named.insert(uuid).second) return;
     const std::string runs_on = uuid.empty() ? "" : host_that_runs(cluster_, guest, uuid);
     progress.mutable_moves()->set_lost(progress.moves().lost() + runs_on.empty());
-    if (progress.lost_size() == kMaxNamed) return;
     api::Straggler& entry = *progress.add_lost();
     entry.set_guest(guest);
     entry.set_source(host);
@@ -137,7 +137,6 @@ void Losses::add_to(api::Drain& progress) const {
   for (const proto::MoveRecord* move : arrivals()) {
     if (!is_silent(move->destination()) || named.contains(uuid_of(*move))) continue;
     progress.mutable_moves()->set_unknown(progress.moves().unknown() + 1);
-    if (progress.unknown_size() == kMaxNamed) continue;
     api::Straggler& entry = *progress.add_unknown();
     entry.set_guest(move->guest());
     entry.set_source(move->destination());
@@ -146,6 +145,8 @@ void Losses::add_to(api::Drain& progress) const {
         "host confirm-off {0}`",
         move->destination()));
   }
+  ledger::cut_short(progress, "lost", progress.mutable_lost(), kMaxNamed);
+  ledger::cut_short(progress, "unknown", progress.mutable_unknown(), kMaxNamed);
 }
 
 }  // namespace gangway::control

@@ -3,12 +3,13 @@
 #include "control/drain/report.h"
 #include "control/nova/hooks.h"
 #include "control/recover/uncommitted_moves.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
 
-constexpr size_t kMaxStragglers = 8;
-constexpr size_t kMaxMoving = 500;
+constexpr int kMaxStragglers = 8;
+constexpr int kMaxMoving = 500;
 // The summary must fit in one record of the store.
 constexpr size_t kMaxRefusals = 2000;
 constexpr size_t kWholeRefusalBytes = 128 * kKiB;  // later ones are cut short
@@ -154,8 +155,9 @@ void add_guests(const DrainState& state, api::Drain& progress) {
   std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
     return std::pair(!straggler.reason().empty(), straggler.seconds());
   });
-  stragglers.resize(std::min(stragglers.size(), kMaxStragglers));
   progress.mutable_stragglers()->Add(stragglers.begin(), stragglers.end());
+  ledger::cut_short(progress, "stragglers", progress.mutable_stragglers(), kMaxStragglers);
+  ledger::note_total(progress, "refusals", progress.refusals_size(), totals.refused());
 }
 
 void add_moving_guests(const DrainState& state, api::Drain& progress) {
@@ -177,8 +179,8 @@ void add_moving_guests(const DrainState& state, api::Drain& progress) {
     return std::tuple<double, double, const std::string&>(-each.throttle(), -each.seconds(),
                                                           each.guest());
   });
-  all.resize(std::min(all.size(), kMaxMoving));
   progress.mutable_moving()->Add(all.begin(), all.end());
+  ledger::cut_short(progress, "moving", progress.mutable_moving(), kMaxMoving);
 }
 
 // The ledger gets a move's statistics only once that has ended.
@@ -214,12 +216,12 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
   for (const auto& [rack, at_first] : state.uplinks_at_start)
     *progress.add_uplinks() = state.cluster.racks.uplink_since(at_first);
   for (const auto& [name, host] : state.slow_hosts) {
-    if (progress.slow_hosts_size() == kMaxSlowHosts) break;
     api::SlowHost& entry = *progress.add_slow_hosts();
     entry.set_name(name);
     entry.set_slow(host.cause);
     entry.set_recovered(!host.forecast);
   }
+  ledger::cut_short(progress, "slow_hosts", progress.mutable_slow_hosts(), kMaxSlowHosts);
   progress.set_seconds_left(state.forecast.seconds_left());
   judge_deadline(progress);
   progress.set_planned_seconds(state.planned_seconds);

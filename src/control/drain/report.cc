@@ -5,6 +5,7 @@
 #include "control/fleet/inactive_domains.h"
 #include "control/state/routes.h"
 #include "control/state/staging_record.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
@@ -224,9 +225,10 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   add_pauses(cluster.records, progress);
   judge_deadline(progress);
   *progress.mutable_left_inactive() = progress.inactive_domains();
-  const auto inactive = inactive_domains(
-      cluster, drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
-  progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());
+  const size_t left = progress.left_inactive_size();
+  ledger::note_total(progress, "left_inactive", left,
+                     left + ledger::count_unlisted(progress, "inactive_domains", left));
+  update_inactive_domains(cluster, drain, progress);
   std::string reason = why_not_safe(cluster, drain, evidence);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.
   if (reason.empty() && !progress.safe_to_switch_off()) {

@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "control/places/homes.h"
+#include "ledger/rules/bounded_lists.h"
 #include "ledger/rules/outcome.h"
 
 namespace gangway::control {
@@ -118,12 +119,19 @@ api::DrainRequest drain_request_of(const Records& records, const Roll& roll) {
 
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
   rack.clear_stayed();
-  for (const auto* guests : {&drain.lost(), &drain.unknown(), &drain.refusals(), &drain.gone()}) {
-    for (api::Straggler guest : *guests) {
+  size_t total = 0;
+  const auto add = [&](const std::string& name, const auto& guests) {
+    total += guests.size() + ledger::count_unlisted(drain, name, guests.size());
+    for (api::Straggler guest : guests) {
       guest.set_reason(excerpt(guest.reason()));
       if (rack.stayed_size() < kMaxStayed) *rack.add_stayed() = std::move(guest);
     }
-  }
+  };
+  add("lost", drain.lost());
+  add("unknown", drain.unknown());
+  add("refusals", drain.refusals());
+  add("gone", drain.gone());
+  ledger::note_total(rack, "stayed", rack.stayed_size(), total);
 }
 
 std::string why_it_failed(const api::Drain& drain) {

@@ -4,6 +4,7 @@
 
 #include "base/names.h"
 #include "control/recover/lost_domains.h"
+#include "ledger/rules/bounded_lists.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
@@ -234,12 +235,13 @@ std::string why_a_domain_is_left(const ClusterView& cluster, const proto::DrainR
 
 void add_stranded(const ClusterView& cluster, api::Drain& drain) {
   for (const Trouble& trouble : find_stranded(cluster)) {
-    if (trouble.drain != drain.id() || drain.stranded_size() == kMaxStranded) continue;
+    if (trouble.drain != drain.id()) continue;
     api::Straggler& entry = *drain.add_stranded();
     entry.set_guest(trouble.domain.name());
     entry.set_source(trouble.host);
     entry.set_reason(trouble.text);
   }
+  ledger::cut_short(drain, "stranded", drain.mutable_stranded(), kMaxStranded);
 }
 
 bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,

@@ -11,6 +11,7 @@
 #include "control/recover/forget_host.h"
 #include "control/recover/guest_state.h"
 #include "control/state/reserves.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
@@ -376,13 +377,16 @@ api::EventList ClusterApi::list_events(const api::ListEvents& request, uint64_t 
   const auto reconciler = coordinator_.reconciler();
   const uint32_t limit = request.limit() > 0 ? request.limit() : kDefaultEvents;
   api::EventList list;
+  size_t total = 0;
   const auto& events = records_.events.readable();
   for (auto event = events.rbegin(); event != events.rend(); ++event) {
     const proto::EventRecord& record = event->second.record;
     if (record.sequence() > last) continue;
-    if (record.sequence() <= request.after() || std::cmp_equal(list.events_size(), limit)) break;
-    if (request.drain().empty() || record.drain() == request.drain()) *list.add_events() = record;
+    if (record.sequence() <= request.after()) break;
+    if (!request.drain().empty() && record.drain() != request.drain()) continue;
+    if (++total <= limit) *list.add_events() = record;
   }
+  ledger::note_total(list, "events", list.events_size(), total);
   std::reverse(list.mutable_events()->pointer_begin(), list.mutable_events()->pointer_end());
   return list;
 }

@@ -168,7 +168,7 @@ Task<> DrainApi::look_again(api::Drain& progress) {
   const Sightings sightings = co_await look_at_guests(reconciler->cluster, drain);
   co_await coordinator_.catch_up();
   if (reconciler != coordinator_.reconciler()) throw not_leader();
-  *progress.mutable_gone() = gone_guests(records_, sightings, progress);
+  update_gone_guests(records_, sightings, progress);
 }
 
 Task<api::Drain> DrainApi::confirmed_progress(std::string drain) {

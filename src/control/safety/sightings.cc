@@ -2,6 +2,7 @@
 
 #include "control/fleet/holders.h"
 #include "control/safety/safety.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
@@ -162,8 +163,7 @@ google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& re
   // Those that have stopped come last, since a return succeeds without them.
   for (const auto kind : {Sighting::kElsewhere, Sighting::kUnknown, Sighting::kStopped}) {
     for (const Sighting& seen : sightings) {
-      if (seen.kind != kind || named.contains(seen.route.guest()) || gone.size() == kMaxGone)
-        continue;
+      if (seen.kind != kind || named.contains(seen.route.guest())) continue;
       api::Straggler& entry = *gone.Add();
       entry.set_guest(seen.route.guest());
       if (kind != Sighting::kStopped) entry.set_source(seen.host.empty() ? "?" : seen.host);
@@ -172,6 +172,11 @@ google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& re
     }
   }
   return gone;
+}
+
+void update_gone_guests(const Records& records, const Sightings& sightings, api::Drain& progress) {
+  *progress.mutable_gone() = gone_guests(records, sightings, progress);
+  ledger::cut_short(progress, "gone", progress.mutable_gone(), kMaxGone);
 }
 
 std::string awaited_answer(const Sightings& sightings) {

@@ -29,11 +29,13 @@ Task<Sightings> look_at_guests(ClusterView& cluster, proto::DrainRecord drain);
 // known whether one of them runs.
 Task<Sightings> look_at_guests_without_moves(ClusterView& cluster, proto::DrainRecord draft);
 
-// The guests that have not arrived, as in api::Drain::gone, without those that `progress` names in
-// another list.
+// All the guests that have not arrived, as in api::Drain::gone, without those that `progress` names
+// in another list.
 google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
                                                                const Sightings& sightings,
                                                                const api::Drain& progress = {});
+// Puts those into `progress`, as far as they fit.
+void update_gone_guests(const Records& records, const Sightings& sightings, api::Drain& progress);
 
 // It completes "it waits for". Empty if every host has answered.
 std::string awaited_answer(const Sightings& sightings);

@@ -5,6 +5,7 @@
 #include "control/drain/resend_counter.h"
 #include "control/places/rack_steps.h"
 #include "control/state/staging_record.h"
+#include "ledger/rules/bounded_lists.h"
 
 namespace gangway::control {
 namespace {
@@ -277,14 +278,18 @@ api::Drain Stager::progress() const {
   add_news(*current.mutable_staging());
   note_pages_out_of_reach(cluster_, holders_, current);
   api::Drain progress = summarise(cluster_.records, current);
-  progress.mutable_staged()->set_staging_guests(passes_.running());
+  api::Staged& staged = *progress.mutable_staged();
+  staged.set_staging_guests(passes_.running());
+  const size_t unlisted = ledger::count_unlisted(staged, "shortfalls", staged.shortfalls_size());
   for (const std::string& host : cluster_.records.hosts_in(as_drain(std::move(current)))) {
     if (cluster_.inventory.knows(host) || !cluster_.is_polled()) continue;
-    api::Straggler& shortfall = *progress.mutable_staged()->add_shortfalls();
+    api::Straggler& shortfall = *staged.add_shortfalls();
     shortfall.set_source(host);
     shortfall.set_reason("that host has not listed its domains");
   }
-  if (progress.staged().ready()) return progress;
+  ledger::note_total(staged, "shortfalls", staged.shortfalls_size(),
+                     staged.shortfalls_size() + unlisted);
+  if (staged.ready()) return progress;
   for (const auto& [rack, at_first] : uplinks_at_start_)
     *progress.add_uplinks() = cluster_.racks.uplink_since(at_first);
   progress.set_seconds_left(passes_.empty() ? 0 : forecast_.seconds_left());

@@ -1,6 +1,7 @@
 #include "control/state/staging_record.h"
 
 #include "control/state/routes.h"
+#include "ledger/rules/bounded_lists.h"
 #include "ledger/rules/fetches.h"
 
 namespace gangway::control {
@@ -162,7 +163,7 @@ api::Staged summarise_staging(const Records& records, const DrainRecord& drain) 
     staged.set_changing_bytes(staged.changing_bytes() + guest.changing_pages() * kPageSize);
     if (guest.shortfall().empty()) {
       staged.set_staged_guests(staged.staged_guests() + (guest.round() == staging.round()));
-    } else if (staged.shortfalls_size() < kMaxShortfalls) {
+    } else {
       api::Straggler& shortfall = *staged.add_shortfalls();
       shortfall.set_guest(guest.guest());
       shortfall.set_source(guest.source());
@@ -170,6 +171,7 @@ api::Staged summarise_staging(const Records& records, const DrainRecord& drain) 
       shortfall.set_reason(guest.shortfall());
     }
   }
+  ledger::cut_short(staged, "shortfalls", staged.mutable_shortfalls(), kMaxShortfalls);
   *staged.mutable_pages() = staging.pages();
   staged.set_seconds(staging.seconds());
   if (!is_ready(staging)) {

@@ -6,10 +6,7 @@ not say that there are more.
 control: there are 480.
 """
 
-# Open: the list of definitions has a bound, and no total.
-# Slow: CI has no time for more labs that are expected to fail.
-
-# Breaks: E10 H6
+# Cores: 4
 
 import re
 from concurrent.futures import ThreadPoolExecutor

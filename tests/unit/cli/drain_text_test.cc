@@ -25,6 +25,21 @@ TEST(Outcome, OfAnOrdinaryDrainHasFourLines) {
   EXPECT_THAT(describe_outcome(drain, Detail::kReport), HasSubstr("zero pages"));
 }
 
+TEST(Outcome, GivesTheTotalOfEachListThatIsCutShort) {
+  for (const std::string list :
+       {"refusals", "stranded", "definitions", "inactive_domains", "gone"}) {
+    api::Drain drain;
+    drain.set_state(proto::DrainRecord::FINISHED);
+    if (list == "gone") drain.set_kind(proto::DrainRecord::MOVE_GUESTS);
+    const auto* field = api::Drain::descriptor()->FindFieldByName(list);
+    if (field->message_type() != nullptr) api::Drain::GetReflection()->AddMessage(&drain, field);
+    if (field->message_type() == nullptr) drain.add_inactive_domains("web on h1");
+    EXPECT_THAT(describe_outcome(drain), Not(HasSubstr(" more"))) << list;
+    (*drain.mutable_totals())[list] = 61;
+    EXPECT_THAT(describe_outcome(drain), HasSubstr("and 60 more, which makes 61")) << list;
+  }
+}
+
 TEST(Progress, ShowsEachOpenMoveWithItsThrottle) {
   api::Drain drain;
   api::MovingGuest& guest = *drain.add_moving();

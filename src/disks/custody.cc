@@ -187,6 +187,14 @@ bool Custody::is_torn() const {
   });
 }
 
+std::vector<Path> Custody::whole_copies() const {
+  std::vector<Path> paths;
+  for (const Names& names : names_in_use()) {
+    if (names.ending(kWhole).status()) paths.push_back(names.own.path);
+  }
+  return paths;
+}
+
 std::string Custody::why_missing(const std::function<bool(const Path&)>& counts) const {
   if (is_torn()) return "the copy of its local disks was never completed";
   for (const auto& [path, hidden] : disks_) {

@@ -55,6 +55,7 @@ class Custody {
   // ---- For the Settler
 
   bool is_torn() const;
+  std::vector<Path> whole_copies() const;  // those that have that mark, by their own names
   // Empty if each that counts is here and whole, under either of its names.
   std::string why_missing(const std::function<bool(const Path&)>& counts = nullptr) const;
   // Throws Error::kConflict if another file has taken a hidden disk's name. A disk that was deleted

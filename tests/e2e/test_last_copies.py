@@ -7,7 +7,8 @@ import pytest
 from harness import needs_root, wait_for
 from local_files import DESTINATION, MIB, SOURCE, THIRD, WRITTEN, LocalFleet, drive
 from running_disks import RunningFleet
-from test_local_disk_faults import bring_back, hold_in, trouble_of
+from test_domain_settling import advice_in
+from test_local_disk_faults import bring_back, hold_in, refusal, trouble_of
 from virt import move_files
 
 pytestmark = [needs_root, pytest.mark.long, pytest.mark.slow]
@@ -73,10 +74,7 @@ def test_a_base_that_changes_at_the_destination_is_noticed(lab, change):
     assert fleet.content(keeper) == content
 
 
-STAYS_REFUSED = pytest.param(True, marks=[pytest.mark.known_issue, pytest.mark.xfail(strict=False)])
-
-
-@pytest.mark.parametrize("is_settled", [False, STAYS_REFUSED])
+@pytest.mark.parametrize("is_settled", [False, True])
 def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab, is_settled):
     fleet = RunningFleet(lab)
     fleet.domain(SOURCE, "db").undefine()
@@ -91,8 +89,12 @@ def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab, is_sett
     assert not set(WRITTEN) & set(fleet.names(SOURCE))
     if is_settled:
         away.rename(folder)
-        lab.gangway("vm", "settle", "db", "--on", DESTINATION)
+        wait_for(lambda: set(WRITTEN) <= set(fleet.names(DESTINATION)))
+        lab.gangway(*advice_in(refusal(lab, "--on", DESTINATION)))
+        wait_for(lambda: not move_files(lab))
+        fleet.domain(DESTINATION, "db").create()
         fleet.assert_has_all_writes(DESTINATION)
+        assert len(fleet.hidden(SOURCE, ".kept")) == len(WRITTEN)
 
 
 def test_a_disk_that_is_detached_and_deleted_in_its_move_does_not_fence_its_domain(lab):

@@ -1,5 +1,6 @@
 #include "agent/domains/award.h"
 
+#include "agent/domains/own_disks.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::agent {
@@ -30,6 +31,8 @@ Task<std::optional<proto::GuestRecord>> carry_out_award(DomainParts& parts, prot
   if (file.instance() == file.move()) request.set_state(proto::DefineDomain::ANY_STORAGE);
   if (award.defines())
     *request.mutable_saved() = co_await parts.ledger.unfenced().saved_domain(name);
+  const auto allowance =
+      co_await allow_brought_files(parts, MoveId{file.move()}, file.guest().libvirt());
   const auto define = [&](DomainHost& host) { host.define(request); };
   const auto error = co_await try_await(parts.libvirt.run(define));
   parts.inventory.set_doubt(MoveId{file.move()}, error ? error->what() : "");

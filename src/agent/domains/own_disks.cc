@@ -73,6 +73,30 @@ Task<> permit_starts(DomainParts& parts, MoveId move, proto::LibvirtDomain domai
   if (error) spdlog::debug("it cannot be started yet: {}: uuid={}", error->what(), domain.uuid());
 }
 
+Task<> lend_names_for_award(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {
+  if (!domain.has_local_disks() || !domain.is_transient()) co_return;
+  const auto error = co_await try_await(parts.libvirt.peek([&](DomainHost& host) {
+    const Custody custody(host.disk_directories(), move, domain);
+    if (custody.why_missing().empty()) custody.lend_names();
+  }));
+  if (error) spdlog::debug("{}: uuid={}", error->what(), domain.uuid());  // the award tells of it
+}
+
+// Disks are marked as whole only after this host has compared all files, and accepted the XML.
+Task<std::shared_ptr<void>> allow_brought_files(DomainParts& parts, MoveId move,
+                                                proto::LibvirtDomain domain) {
+  if (!domain.has_local_disks()) co_return nullptr;
+  co_return co_await parts.libvirt.peek([&](DomainHost& host) -> std::shared_ptr<void> {
+    const std::vector<Path> whole = Custody(host.disk_directories(), move, domain).whole_copies();
+    if (whole.empty()) return nullptr;
+    DomainHost::Prepared brought{.writes = {whole.begin(), whole.end()}, .is_by_manager = false};
+    for (const auto& file : domain.local_files()) {
+      if (!file.is_written()) brought.reads.push_back(file.path());
+    }
+    return host.allow(domain.uuid(), brought);
+  });
+}
+
 Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain,
                    bool must_be_here) {
   if (!domain.has_local_disks()) co_return;

@@ -22,6 +22,13 @@ Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDoma
 // Lets others start the domain before its move is committed. If that fails, they wait for that.
 Task<> permit_starts(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
 
+// For a destination that `gangway vm settle` may give a transient domain, which is then defined
+// from the store's XML. That needs its disks under their names, and the right to use the files that
+// its move has brought. The second lasts while the result lives.
+Task<> lend_names_for_award(DomainParts& parts, MoveId move, proto::LibvirtDomain domain);
+Task<std::shared_ptr<void>> allow_brought_files(DomainParts& parts, MoveId move,
+                                                proto::LibvirtDomain domain);
+
 // For the move's winner. If it throws, `gangway vm list` shows why.
 Task<> claim_disks(DomainParts& parts, MoveId move, proto::LibvirtDomain domain, bool must_be_here);
 // For a source whose check has found that, after the commit.

@@ -162,6 +162,8 @@ Task<> Settler::take(MoveStep step) {
       record_ = co_await parts_.ledger.ask(ledger::settled_request(name_, move_));
       co_return;
     case kAwaitKeeper:
+      if (!facts_.is_source && facts_.process == Process::kNone)
+        co_await lend_names_for_award(parts_, move_, domain_);
       co_return;
     case kDefineAgain:
       co_return co_await define_again();

@@ -71,9 +71,10 @@ Task<> check_with_hosts(ClusterView& cluster, const Settlement& settlement, cons
     const proto::GuestDefinition& domain = settlement.moves[i].record.domain().definition();
     if (const auto& end = award.terms[i].compare_files_with)
       co_await check_keepers_files(cluster, domain, keeper, *end);
-    // The move may have ended before its destination had those files.
+    // The move may have ended before its destination had those files. It knows that itself of a
+    // domain with local disks, since those come last.
     const proto::MoveRecord& move = settlement.moves[i].record;
-    if (keeper == move.destination() && award.defines &&
+    if (keeper == move.destination() && award.defines && !domain.libvirt().has_local_disks() &&
         std::ranges::any_of(domain.libvirt().needs(), is_carried))
       co_await check_keepers_files(cluster, domain, keeper, "");
     if (award.terms[i].takes_a_definition)

@@ -263,8 +263,9 @@ class Host final : public guest::DomainHost {
   // ---- Definitions
 
   void define(const proto::DefineDomain& request) override {
-    connection_.call("settling it", request.definition().libvirt().uuid(),
-                     [=, host = settings_.host, allowed = allowed_for(request.saved())](
+    const std::string& uuid = request.definition().libvirt().uuid();
+    connection_.call("settling it", uuid,
+                     [=, host = settings_.host, allowed = allowed_for(request.saved(), uuid)](
                          virConnectPtr to) { settle_definition(to, request, host, allowed); });
   }
 

@@ -106,6 +106,19 @@ void free_room(const Directories& directories, const Image& own_hint, uint64_t b
   }
 }
 
+void take_back_as_hint(const Place& place, const struct stat& placed, const std::string& name) {
+  const File found = find_regular_file(place);
+  if (!found) return;
+  const Image image(found, place.path, O_RDONLY);
+  const struct stat status = image.status();
+  if (version_of(status) != version_of(placed) || status.st_nlink != 1 ||
+      image.is_open_for_writing())
+    return;
+  const Place hint = place.beside(name);
+  if (hint.status()) hint.remove();
+  if (place.rename_to(hint) && !make_private(found)) hint.remove();
+}
+
 // Until it has lost its other names and its owner, such a hint is never used.
 void give_up_as_hints(const Directories& directories, std::string_view gang, uint64_t move,
                       const proto::GuestDefinition& guest) {

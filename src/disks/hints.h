@@ -15,6 +15,11 @@ constexpr std::string_view kHint = ".hint";
 std::string hint_name(std::string_view gang, const proto::GuestDefinition& guest, int file);
 bool is_hint_of(const Path& hint, std::string_view gang);
 
+// What shows that a path still leads to the same file, and that nobody has written to that.
+inline auto version_of(const struct stat& file) {
+  return std::tuple(file.st_ino, file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
+}
+
 struct Hint {
   Place place;
   File file;  // not for reading or writing
@@ -28,6 +33,10 @@ Hint open_hint(const Directories& directories, const Path& path, const std::stri
 // The second removes others that nobody writes, until there is room for those bytes.
 uint64_t bytes_in_hints(const Directories& directories, const File& file);
 void free_room(const Directories& directories, const Image& own_hint, uint64_t bytes);
+
+// Makes a hint of the file at that place, unless it has another name or a writer, or is no longer
+// as in `placed`.
+void take_back_as_hint(const Place& place, const struct stat& placed, const std::string& name);
 
 // As Custody::give_up() for the destination of a move that was aborted, but its copies stay as
 // hints.

@@ -185,6 +185,7 @@ class DomainHost {
   virtual disks::Directories disk_directories() const { return {}; }  // it does not block
   // Completes "the host ...", or is empty if a missing file may be made there for that domain.
   virtual std::string why_no_place(const std::string& /*uuid*/, const Path&) { return ""; }
+  virtual bool may_be_in_use(const Path&) { return true; }  // by any domain of this host
   // Whether the domain has that file among its disks, as it runs or for its next boot.
   virtual bool has_disk(const std::string& /*uuid*/, const Path&) { return true; }
   // These three ask no libvirtd. The first's result throws if others have written to that file

@@ -58,6 +58,8 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
   const auto is_free = [&] { return is_free_of(/*only_others=*/false); };
   while (!co_await host_.changed.until(is_free, now() + 1s)) check_wanted();
   path_ = path;
+  parts_.placed.note_use(path, domain_.uuid());
+  if (is_written && !is_staging()) co_await take_back_placed_file();
 
   FileOpened opened;
   opened.set_next(co_await choose(request.identity()));
@@ -85,6 +87,18 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
     step_ = Step::kCopying;
   }
   co_return opened;
+}
+
+Task<> ArrivingFiles::take_back_placed_file() {
+  const std::string& gang = record_.move().gang();
+  const std::optional<struct stat> placed = parts_.placed.take(path_, gang, domain_.uuid());
+  const auto is_in_use = [&](DomainHost& host) { return host.may_be_in_use(path_); };
+  if (!placed || co_await parts_.libvirt.run(is_in_use)) co_return;
+  co_await parts_.on_disk([&] {
+    if (const auto place = parts_.directories.find(path_))
+      disks::take_back_as_hint(*place, *placed,
+                               disks::hint_name(gang, record_.definition(), index_));
+  });
 }
 
 // A file is never taken for the domain's disk because of its path.
@@ -220,12 +234,16 @@ Task<FileOpened> ArrivingFiles::close(proto::CloseFile /*request*/) {
     add(copy->written(), of_read_files_);
     const bool is_placed = co_await copy->name_as(
         [&] { return parts_.directories.make(path_, copy->copy().facts().directory()); });
+    const struct stat status = co_await parts_.on_disk([&] { return copy->copy().status(); });
+    // A manager may use any base that it finds, before it defines a domain on it.
+    if (is_placed && domain_.manager().empty())
+      parts_.placed.add(path_, record_.move().gang(), domain_.uuid(), status);
     // A running domain's move compares the two files, and waits only briefly for their digests.
     if (!is_placed || !domain_.is_shut_off()) {
       to_compare_.push_back(index_);
       closed.set_next(FileOpened::COMPARE);
     } else {
-      read_files_[path_] = co_await parts_.on_disk([&] { return copy->copy().status(); });
+      read_files_[path_] = status;
     }
   }
   if (closed.next() != FileOpened::COMPARE) co_await allow(index_);
@@ -300,13 +318,10 @@ void ArrivingFiles::require_no_other_writer() const {
 Task<> ArrivingFiles::require_places() {
   for (const auto& disk : disks_) co_await require_place(disk->copy().path());
   if (read_files_.empty()) co_return;
-  const auto version = [](const struct stat& file) {
-    return std::tuple(file.st_ino, file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
-  };
   co_await parts_.on_disk([&] {
     for (const auto& [path, before] : read_files_) {
       const auto found = stat_or_absent(parts_.directories.on_host(path));
-      if (found && version(*found) == version(before)) continue;
+      if (found && disks::version_of(*found) == disks::version_of(before)) continue;
       throw Error(Error::kConflict, "{:.200} was changed on {} during the move", path.string(),
                   parts_.host.member.name());
     }

@@ -58,6 +58,7 @@ class ArrivingFiles {
   void check_wanted() const;
   Error refusal(const std::string& reason) const;
   bool is_bringing(const Path& path) const;
+  Task<> take_back_placed_file();
   Task<proto::FileOpened::Next> choose(const std::string& identity);
   Task<> make_copy(const proto::FileFacts& facts);
   std::shared_ptr<IncomingCopy> find_copy(uint32_t index) const;

@@ -313,6 +313,11 @@ std::string why_no_place(virConnectPtr connection, const Path& path,
   return fmt::format("lacks {:.200}, but its domain {:.100} names that file", path.string(), other);
 }
 
+bool may_be_in_use(virConnectPtr connection, const Path& path) {
+  const OtherUsers users = other_users_of(connection, path, "");
+  return !users.certain.empty() || !users.possible.empty();
+}
+
 // Any host can have this asked. So it tells nothing of a file that no domain could bring or use.
 std::string why_not_carried(virConnectPtr connection, const std::string& need,
                             const disks::Directories& directories, const Allowed& allowed) {

@@ -31,6 +31,7 @@ std::string why_not_carried(virConnectPtr connection, const std::string& need,
 // For a file that is to be made. The domain with that UUID may name it, if there is one.
 std::string why_no_place(virConnectPtr connection, const Path& path,
                          const disks::Directories& directories, const std::string& uuid);
+bool may_be_in_use(virConnectPtr connection, const Path& path);  // by any domain
 
 // For a definition from another host, whose images that host has written too. Throws
 // Error::kCorrupt if a header leads to a file that the domain may not read. Returns those of the

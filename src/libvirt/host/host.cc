@@ -366,6 +366,11 @@ class Host final : public guest::DomainHost {
                             });
   }
 
+  bool may_be_in_use(const Path& path) override {
+    return connection_.call("looking for a file's users", "users of " + path.string(),
+                            [path](virConnectPtr to) { return libvirt::may_be_in_use(to, path); });
+  }
+
   bool has_disk(const std::string& uuid, const Path& path) override {
     return with_domain("looking for a domain's disk", uuid, [path](const DomainHandle& domain) {
       const pugi::xml_document versions = versions_of(domain);

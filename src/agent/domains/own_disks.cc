@@ -64,21 +64,26 @@ Task<> take_disks_names_back(DomainParts& parts, MoveId move, proto::LibvirtDoma
   if (error) spdlog::warn("{}: uuid={}", error->what(), domain.uuid());  // the guest must not wait
 }
 
+// A file system may have come back as it was in mid-move, or not at all.
+static bool lend_if_whole(const Custody& custody) {
+  if (!custody.why_missing().empty()) return false;
+  custody.lend_names();
+  return true;
+}
+
 // The marks stay, since an administrator may yet go back to the source's disks if this host dies.
 Task<> permit_starts(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {
   const auto error = co_await try_await(parts.libvirt.peek([&](DomainHost& host) {
-    Custody(host.disk_directories(), move, domain).lend_names();
-    host.permit_starts(domain.uuid(), true);
+    host.permit_starts(domain.uuid(),
+                       lend_if_whole(Custody(host.disk_directories(), move, domain)));
   }));
   if (error) spdlog::debug("it cannot be started yet: {}: uuid={}", error->what(), domain.uuid());
 }
 
 Task<> lend_names_for_award(DomainParts& parts, MoveId move, proto::LibvirtDomain domain) {
   if (!domain.has_local_disks() || !domain.is_transient()) co_return;
-  const auto error = co_await try_await(parts.libvirt.peek([&](DomainHost& host) {
-    const Custody custody(host.disk_directories(), move, domain);
-    if (custody.why_missing().empty()) custody.lend_names();
-  }));
+  const auto error = co_await try_await(parts.libvirt.peek(
+      [&](DomainHost& host) { lend_if_whole(Custody(host.disk_directories(), move, domain)); }));
   if (error) spdlog::debug("{}: uuid={}", error->what(), domain.uuid());  // the award tells of it
 }
 

@@ -26,10 +26,10 @@ That also covers a small host in a rack of large ones, which gets as many shards
 |---|---|---|
 | at rest, MiB | 125 | 118 |
 | ten drains at once, MiB | over 1,700; it left its rack | 340 |
-| one staging, and a hundred, MiB (with a neighbour that has half the shards) | it left its rack at the tenth | 245, 283 |
+| one staging, and a hundred, MiB (with a neighbour that has half the shards) | 281; 1,988, at which the test stopped | 245, 283 |
 | a drain of one tiny domain, which is mostly the building of the tables, s: medians of five, in three alternating runs | 0.97, 1.14, 1.10 | 0.96, 1.14, 1.09 |
 
-The memory before is from the review, at b2a3326a. The times before are of 02add74b.
+The first two rows before are from the review, at b2a3326a. The others are of 02add74b.
 
 **What it costs.**
 

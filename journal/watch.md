@@ -58,6 +58,8 @@ It is not shipped, for two reasons:
 - It rests on five private functions, whose symbol version changes with each release, and on the place of the UUID in a private structure. A mistake there would strike every call of libvirtd.
 - It keeps an administrator from stopping a guest for as long as the move file lasts. With `gangwayd` down, that has no limit.
 
+libvirt's public way to the same check is its polkit access driver. That was not run: polkit's source authorizes root before it reads any rule, and the driver needs a restart of libvirtd.
+
 ## What stays
 
 - **A destination's daemon dies around Finish.** libvirt lets no command reach an arriving QEMU, so the latch cannot be closed before Finish. From then on anybody may resume that copy, and nothing records whether somebody did.

@@ -60,8 +60,8 @@ void SentNote::write(const ChunkTable& sent, const Ranges& changed, uint64_t fil
     for (uint64_t chunk = first; chunk < end; chunk += entries.size()) {
       entries.resize(std::min(end - chunk, kChunksAtOnce));
       for (size_t i = 0; i < entries.size(); ++i) entries[i] = entry_of(sent.at(chunk + i));
-      // Each write may take a new page.
-      if ((unchecked += entries.size() + kPageSize / sizeof(uint64_t)) > kChunksAtOnce) {
+      unchecked += entries.size() + kPageSize / sizeof(uint64_t);  // it may take a new page
+      if (unchecked > kChunksAtOnce) {
         require_room(file_);
         unchecked = 0;
       }

@@ -140,6 +140,7 @@ Task<> RunningDisks::send_last_round(Time deadline) {
 Task<uint64_t> RunningDisks::check() {
   hold_.reset();
   std::vector<LeftDisks::Disk> left;
+  left.reserve(disks_.size());
   for (const Disk& disk : disks_) {
     left.push_back({disk.copy->place().path,
                     std::bind_front(&OutgoingCopy::compare_frozen, disk.copy.get()),

@@ -64,3 +64,9 @@ This set of machines was better than the review's, so some of the gain is theirs
 
 The lab's audit passed, and neither `judge` nor the independent checker objected. One page in 128 was followed, and none crossed twice.
 The fullest second had 0.98 of the cap; the samples do not exclude 1.005. The guests saw 31 pauses of over 300 ms, at worst 438.
+
+## The next questions
+
+| question | the smallest cluster that answers it |
+|---|---|
+| 3. Does the drain end safe through a holder's loss of power, the deaths of a leader and the coordinator, and a rack that is cut off? What is left of the tail, of closing and of the cancelled pauses? | the same. Smaller drains showed neither that tail nor those pauses |

@@ -68,7 +68,7 @@ That stop has a move of its own, [at the end of the drain](#keeping-the-last-sto
 | Wait without an end | A host that never recovers would hold the drain open, and its administrator would get no answer |
 | Refuse the domain when the minute is over | 25 of the 56 pauses after a round of over 150 ms still fitted |
 | Go by the verdict "slow link" | It was not in force at either refusal, and it says nothing of the destination |
-| Save the second stop too | Twelve of 16 second stops after such a round were in vain, so this would spare guests a stop. But it holds a starved host's few slots, and was not timed |
+| Save the second stop too | Twelve of 16 second stops after such a round were in vain, so this would spare guests a stop. But it holds a starved host's few slots. It [came later](bypass.md#waiting-for-quick-rounds), with a patience of 10 s |
 
 ## Keeping the last stop
 

@@ -29,6 +29,9 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [page-cache](page-cache.md) | How a domain's pages are kept | stands |
 | [restarts](restarts.md) | A page cache that outlasts its daemon | stands |
 | [late-neighbours](late-neighbours.md) | Pages that wait for a late neighbour | stands |
+| [bypass](bypass.md) | A pause that bypasses a late dedup server | stands |
+| [wide-racks](wide-racks.md) | Racks of 32 hosts: the count of resends, the loops, and where 6% of the cap goes | stands |
+| [resident-index](resident-index.md) | One index of the running guests for all open drains | stands |
 | [codecs](codecs.md) | The codec follows what is short | stands |
 | [untuned-inputs](untuned-inputs.md) | Single runs against a tuned virsh, and of inputs that nobody had timed | stands |
 | [long-paths](long-paths.md) | Grants, lanes and codecs on paths with a delay | stands |
@@ -56,6 +59,8 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [budget](budget.md) | The cap: a grant counts until a second after it is acknowledged; calls to the ledger need grants | partly overturned |
 | [placement](placement.md) | Placing guests by their content, and how many samples that takes | partly overturned |
 | [scheduler](scheduler.md) | One scheduler in the coordinator, in place of admission, the overload limits and the rebalancer | stands |
+| [full-size-schedule](full-size-schedule.md) | The scheduler at full size: last tries, slow hosts and critical moves | stands |
+| [exit-statuses](exit-statuses.md) | An exit status comes from a fresh look at each guest | stands |
 | [priorities](priorities.md) | A guest of a higher priority has the uplink to itself while it can fill it | stands |
 | [max-slowdown](max-slowdown.md) | One meter keeps every throttle within a limit, and the plan refuses the hopeless | stands |
 | [admission](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks | replaced |
@@ -169,6 +174,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [libvirt-lab](libvirt-lab.md) | A libvirtd for each host of the lab, what its faults found, and the comparison with `virsh migrate` | stands |
 | [kvm-lab](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed | stands |
 | [local-disks](local-disks.md) | Only the host that owns a local disk has it under its name | partly overturned |
+| [check-of-left-disks](check-of-left-disks.md) | The source's check of the disks that it has left | stands |
 | [disk-chunks](disk-chunks.md) | Files cross as chunks; hints for retries, stagings and returns; sharing in the rack | stands |
 | [running-disks](running-disks.md) | A running guest's disks are copied as files, with dirty bitmaps on their top nodes | stands |
 | [disk-queue](disk-queue.md) | Bulk requests follow the latency of their disk, and wait during a pause | stands |

@@ -59,3 +59,16 @@
 - `certs issue --request` refuses a revoked name without `--readmit`. The Ansible role renews the administrator's certificate too.
 - A refusal of `--to` names the cordon that causes it. `vm label` no longer takes a second for each domain.
 - A staging whose racks were cut off no longer passes its cap when they come back.
+- The count of resends takes a fifth of the CPU, and leaves slow hosts out. A leader asks ahead for the grants of a rack whose uplink has room. On a full uplink, a paused guest no longer waits for the next second's budget.
+- A switchover no longer asks every host of the rack for a page. A move whose rounds are slow waits the full 10 s for quick ones, and 10 s more after a cancelled switchover.
+- A new coordinator goes on with a drain without waiting for its hosts to hash their guests, and gives a forecast at once. A host that has lost cores gets more moves.
+- A domain with a local kernel or base image no longer has its order withdrawn when it goes to another host than the planned one.
+- A drain of a few domains into one small rack starts about 80 ms sooner. A domain's move makes fewer calls to libvirt.
+- A host that is out of its rack for want of memory frees what ended drains held, and returns. Every open drain keeps the history of its uplinks, as do the last 20 that finished.
+- A dry run judges and lists every shut-off domain and every obstacle. Any other list that is cut short has its length in the reply's `totals`, and the command prints "and N more".
+- In an answer about one drain, `gone` is asked afresh. A failed return keeps the drains that its repeat needs.
+- If room is short, guests of a higher priority get it. A plan gives no host two domains of one name. The dry run and the doctor object to a `--max-pause` below 10 ms for a domain.
+- With `api = "0.0.0.0:7443"`, redirects lead to the host's `address`. `host list` counts a domain's second copy, `vm list` keeps the vCPUs of a dead host's domains, and `vm show` gives `NOT_ABORTED` for a committed move.
+- The source's check no longer misses a write beside a free cluster of a qcow2 image. `gangway vm settle` gives a transient domain to the host that has its local disks.
+- If a snapshot is merged during a drain, the drain's own copy of the backing file no longer makes the destination refuse the domain.
+- A command that waits for a move, such as `virsh managedsave`, finds the guest running if the source's `gangwayd` dies in the pause.

@@ -36,7 +36,8 @@ bool is_in(const std::string& place, const Machine& machine) {
 }
 
 // Whether libvirt has booted the domain there since the promise, and it is still defined there
-// and shut off. To settle its failed move on that host brings nothing into the place.
+// and shut off. To settle its failed move on that host brings nothing into the place, and nor does
+// the autostart that this move has held up.
 bool stays_where_virsh_put_it(const Promise& promise, const Machine& machine,
                               const std::string& uuid) {
   if (active_on(machine, uuid) != nullptr || !libvirtd(machine).keeps(uuid)) return false;
@@ -61,7 +62,10 @@ void check_entry(Machine& machine, const std::string& uuid) {
 
 }  // namespace
 
-void audit_entries() { world().on_entry = check_entry; }
+void audit_entries() {
+  world().on_entry = check_entry;
+  world().on_started = [](const std::string& uuid) { brought.insert(domains().at(uuid).qemu); };
+}
 
 // A QEMU that is newer than the question may be newer than the evidence too.
 void check_is_safe(const Terminal& terminal, const std::string& place) {

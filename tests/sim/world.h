@@ -102,8 +102,9 @@ class World {
   std::function<void(Machine&)> on_urgent_call = [](Machine&) {};  // before its thread begins
   std::function<void(Machine& destination)> on_load_in_pause = [](Machine&) {};
   std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};
-  // Gangway has resumed a domain that came from another host, has started one, or has settled one.
+  // Gangway has resumed a domain that came from another host, has settled one, or will start one.
   std::function<void(Machine&, const std::string& uuid)> on_entry = [](auto&, auto&) {};
+  std::function<void(const std::string& uuid)> on_started = [](auto&) {};  // by Gangway
   std::map<std::string, uint64_t> seen;  // how often each path was taken
 
  private:

@@ -343,8 +343,9 @@ class Host : public guest::DomainHost {
     require(!domain.is_returned, "promise 3: {} is booted from a copy", domain.name);
     note("a move's winner made up for an autostart");
     domain.wish = Domain::Wish::kRunning;
-    run_domain(boot_domain(machine_, uuid));
     world().on_entry(machine_, uuid);
+    run_domain(boot_domain(machine_, uuid));
+    world().on_started(uuid);
   }
   std::optional<Description> describe_shut_off(const std::string& uuid) override {
     if (!definitions().contains(uuid) || active_on(machine_, uuid) != nullptr) return std::nullopt;

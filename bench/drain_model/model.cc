@@ -6,6 +6,7 @@
 #include <list>
 
 #include "control/scheduler/meters.h"
+#include "domain_figures.h"
 #include "rack/budget.h"
 #include "switchover.h"
 
@@ -28,18 +29,6 @@ constexpr Duration kStarting = 80ms;
 constexpr Duration kEnding = 120ms;
 constexpr double kStartingBytesPerSecond = 12e9;
 constexpr double kEndingBytesPerSecond = 10e9;
-
-// Domains on uneven hosts, as drains of 1,280 have shown them.
-constexpr Duration kStepOfDomains = 2ms;
-constexpr double kSurveySeconds = 3.4;           // with the plan and the hosts' answers
-constexpr double kStartingDomainSeconds = 0.95;  // between sound hosts
-constexpr Duration kEndingDomain = 400ms;
-constexpr double kDomainsExcess = 1.09;      // retransmissions, and the guests' own kernels
-constexpr double kGrantOfDomain = 2 * kMiB;  // its move stands still while it waits for one
-constexpr Duration kAnswerTakes = 300ms;
-constexpr Duration kMaxPause = 300ms;
-constexpr Duration kRestBeforeLastStop = 5s;
-constexpr int kMaxStopsInVain = 3;
 
 // As the lab's guests write.
 constexpr double kColdWrites = 0.1;

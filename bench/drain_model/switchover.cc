@@ -3,14 +3,15 @@
 #include <utility>
 
 #include "base/core_wait.h"
+#include "domain_figures.h"
 
 namespace gangway::model {
 namespace {
 
-constexpr Duration kMaxPause = 300ms, kPause = 200ms;
+constexpr Duration kPause = 200ms;
 constexpr double kLastRoundsSeconds = 0.35, kRoundSeconds = 0.06;  // between sound hosts
 constexpr Duration kRest = 300ms, kBackOff = 500ms, kWaitForQuickRounds = 1min;
-constexpr int kMaxRests = 12, kQuickRounds = 3, kCancellations = 2;
+constexpr int kMaxRests = 12, kQuickRounds = 3, kCancellations = kMaxStopsInVain - 1;
 
 }  // namespace
 

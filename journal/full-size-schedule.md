@@ -55,3 +55,13 @@ The bytes alone take 78 s at the cap, and the first page leaves after 4 s. So ha
 A last try adds a whole move after that, and over a tenth of the sources have one while 4.5% of pauses are late.
 Of the 4 s, the survey takes 1.9. Then the destinations are asked about their domains, and then about their copies of the kernel, which together took 1.1 s.
 Those two are not asked side by side, since the first keeps a host that hangs out of the second, where it would hold up all others.
+
+## The second run
+
+It had all four changes, a pause that bypasses late dedup servers, and four faults. 90% of sources were empty at 99 s, which is 1.38 times the floor. A new coordinator gave its first orders 2.4 s after its election.
+
+**One source was still not empty at 216 s**, when the drain was cancelled. It had about 2.2 of its 8 cores. Its guests took 1.3 of those, and its daemon the rest throughout, so its own limit was about 175 s.
+It always had four to six moves, of which about half were in their rounds, so more moves would gain nothing. One at a time is what failed [before](scheduler.md#a-starved-host).
+Until 180 s, 16 of its 20 pauses were cancelled. In nine, the stop alone took 120 to 370 ms. A move rests while its host is starved, but the moves that send cold pages do not, so no pause there met a calm host.
+
+Not tried: to send such a host's smallest guests first, which would free its cores soonest. On one machine all hosts may count as starved, and the largest guests would then end last and alone.

@@ -43,6 +43,16 @@ double observe_slow_host(const DrainState& state, const std::string& host, Forec
   return bytes > 0 ? forecast.seconds_left() : 0;
 }
 
+// An earlier coordinator's move counts in full until its first report, which is no progress.
+bool has_unheard_moves(const DrainState& state) {
+  const ClusterView& cluster = state.cluster;
+  return state.is_taken_up_late && std::ranges::any_of(state.moving, [&](const auto* entry) {
+           return entry->order.id() != entry->move &&
+                  cluster.racks.progress(cluster.records.rack_of(entry->source), entry->move) ==
+                      nullptr;
+         });
+}
+
 }  // namespace
 
 void Outlook::rebase() {
@@ -57,6 +67,7 @@ void Outlook::step() {
   add_up_the_rest();
   Forecast& forecast = state_.forecast;
   if (planned_seconds() == 0 && forecast.history().empty()) return;  // there is no plan yet
+  if (std::exchange(has_unheard_moves_, has_unheard_moves(state_))) forecast.rebase();
   forecast.observe(planned_seconds(), now());
   double slowest = slowest_source_seconds();
   for (auto& [name, host] : state_.slow_hosts) {

@@ -31,6 +31,7 @@ class Outlook {
   Time next_step_;
   double uplink_seconds_ = 0, host_seconds_ = 0;  // of the busiest of each
   bool has_domains_ = false;
+  bool has_unheard_moves_ = false;             // at the last step
   std::optional<double> first_core_seconds_;   // 0 unless the first plan was short of cores
   std::map<std::string, Time> in_tail_since_;  // by guest
   std::deque<Duration> tails_;                 // of the latest moves

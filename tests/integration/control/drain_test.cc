@@ -335,6 +335,25 @@ TEST_F(DrainTest, ANewCoordinatorForecastsAtOnceAndOrdersWhileHostsStillHash) {
   });
 }
 
+TEST_F(DrainTest, ANewCoordinatorTakesNoMovesFirstReportForSpeed) {
+  test([&]() -> Task<> {
+    api::DrainRequest slow = request("r1-h01", "r2");
+    slow.set_cap_bits_per_second(2'000'000);
+    racks_->progress.set_share_left(0.1);
+    const api::Drain started = co_await start_held(slow);
+    co_await eventually([&] { return racks_->moving() == 4; });
+    co_await depose();
+    const auto drain = [&] { return drain_api().report(started.id()).drain(); };
+    co_await eventually([&] {
+      const api::Drain told = drain();
+      return told.moving_size() > 0 && told.moving(0).share_sent() > 0;
+    });
+    const double earlier = drain().seconds_left();
+    co_await eventually([&] { return drain().seconds_left() != earlier; });
+    EXPECT_GT(drain().seconds_left(), 5) << "a tenth of these guests needs 9 s";
+  });
+}
+
 TEST_F(DrainTest, WaitsForHostsThatAreOnlyAway) {
   test([&]() -> Task<> {
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, true);

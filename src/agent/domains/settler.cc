@@ -162,9 +162,11 @@ Task<> Settler::take(MoveStep step) {
       record_ = co_await parts_.ledger.ask(ledger::settled_request(name_, move_));
       co_return;
     case kAwaitKeeper:
-      if (!facts_.is_source && facts_.process == Process::kNone)
-        co_await lend_names_for_award(parts_, move_, domain_);
-      co_return;
+      if (facts_.is_source || facts_.process != Process::kNone) co_return;
+      // A destination that has given the domain back still owns its disks, until an award.
+      co_return co_await (record_->state() == proto::GuestRecord::STOPPED && !record_->is_awarded()
+                              ? lend_names_for_award(parts_, move_, domain_)
+                              : take_disks_names_back(parts_, move_, domain_));
     case kDefineAgain:
       co_return co_await define_again();
     case kUndefine:

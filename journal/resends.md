@@ -29,6 +29,23 @@ as a page that never arrived. The warning is now given only if the rack may have
 and some source cannot vouch for all of its moves. A lead that was replaced counts as having been away,
 since it can be back before anybody has missed it.
 
+## Off-rack replicas
+
+Their pages go the way of a move's pages, but [their sender kept no record](bugs/resends-of-an-off-rack-replica-are-not-counted.md).
+
+| | why not |
+|---|---|
+| record each pull when it is answered | it would count pages that never arrived, and the sender does not know the frame's id yet |
+| let the acknowledgement carry the fingerprints | 8 bytes a page against the stream, which no grant covers. Pages that compress well could fill the reserve |
+| keep each offer's fingerprints | most offers are never followed by a pull, so nothing says when to forget them |
+| **hash the pulled pages again, and keep those until they are acknowledged** | chosen |
+
+A wrong guess: that the sender's record would be enough. A page that arrives and is never acknowledged is in no record, and no move reports it as lost.
+So the sender also lists how many pages are unacknowledged.
+
+**What remains.** A new coordinator asks the drained hosts and the image's present holders. It does not know of another sender that has ceased to hold the image since.
+That matters only if the receiving rack has also lost both of its records.
+
 ## Copies astray
 
 **They could inflate a count.** A frame's label says that it crossed the core, but not into which rack. A host

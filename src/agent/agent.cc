@@ -90,7 +90,7 @@ Agent::Agent(net::Network& network, Settings settings)
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
-  serve_off_rack_copies(vault_, member_);
+  serve_off_rack_copies(vault_, member_, move_host_.sent_log);
   route(network.router());
   if (domains_ && settings_.nova) domains_->add_nova(*settings_.nova);
   if (domains_) domains_->route(member_, settings_.answer_key);

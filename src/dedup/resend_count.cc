@@ -129,6 +129,8 @@ Task<> merge_source_log(net::Connection& source, const std::string& gang, const 
   } while (listed.cursor() != 0);
   for (CoreTransfer& core_transfer : forgotten) record.add(std::move(core_transfer));
   result.mutable_confirmed_moves()->MergeFrom(listed.moves());
+  result.set_replica_pages_in_flight(result.replica_pages_in_flight() +
+                                     listed.replica_pages_in_flight());
 }
 
 // Returns the moves whose sources answered for them.

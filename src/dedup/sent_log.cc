@@ -15,23 +15,41 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
         proto::CoreTransfers reply = found->second.core_transfers->list(request.list());
         if (reply.cursor() == 0) {
           reply.mutable_moves()->Assign(found->second.moves.begin(), found->second.moves.end());
+          reply.set_replica_pages_in_flight(found->second.replica_pages_in_flight);
         }
         co_return reply;
       });
 }
 
 std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order) {
-  std::shared_ptr<CoreTransferLog> log = open_files(order);
-  sent_.at({order.gang(), order.destination_rack()}).moves.push_back(order.id());
-  return log;
+  ToRack& sent = open(order.gang(), order.destination_rack());
+  sent.moves.push_back(order.id());
+  return sent.core_transfers;
 }
 
 std::shared_ptr<CoreTransferLog> SentLog::open_files(const proto::MoveOrder& order) {
+  return open(order.gang(), order.destination_rack()).core_transfers;
+}
+
+void SentLog::note_replica_sent(const std::string& gang, const std::string& rack, size_t pages) {
+  open(gang, rack).replica_pages_in_flight += pages;
+}
+
+void SentLog::note_replica_arrived(const std::string& gang, const std::string& rack,
+                                   CoreTransfer frame) {
+  const auto found = sent_.find({gang, rack});
+  if (found == sent_.end()) return;  // the gang closed long ago
+  uint64_t& in_flight = found->second.replica_pages_in_flight;
+  in_flight -= std::min<uint64_t>(in_flight, frame.fingerprints->size());
+  found->second.core_transfers->add(std::move(frame));
+}
+
+SentLog::ToRack& SentLog::open(const std::string& gang, const std::string& rack) {
   const bool was_empty = sent_.empty();
-  ToRack& sent = sent_[{order.gang(), order.destination_rack()}];
+  ToRack& sent = sent_[{gang, rack}];
   sent.last_open = now();
   if (was_empty) spawn("forgetting departures", forget_closed_gangs());
-  return sent.core_transfers;
+  return sent;
 }
 
 uint64_t SentLog::memory_of_stagings() const {

@@ -15,15 +15,20 @@ class SentLog {
   std::shared_ptr<CoreTransferLog> open_move(const proto::MoveOrder& order);
   // The same log, for chunks of local files. It does not vouch for the move's pages.
   std::shared_ptr<CoreTransferLog> open_files(const proto::MoveOrder& order);
+  // For the pages of an off-rack replica, which have no move to report those that are lost.
+  void note_replica_sent(const std::string& gang, const std::string& rack, size_t pages);
+  void note_replica_arrived(const std::string& gang, const std::string& rack, CoreTransfer frame);
   uint64_t memory_of_stagings() const;  // of those that are open
 
  private:
   struct ToRack {
     std::shared_ptr<CoreTransferLog> core_transfers = std::make_shared<CoreTransferLog>();
     std::vector<uint64_t> moves;
+    uint64_t replica_pages_in_flight = 0;
     Time last_open;
   };
 
+  ToRack& open(const std::string& gang, const std::string& rack);
   Task<> forget_closed_gangs();
 
   rack::Member& member_;

@@ -8,7 +8,12 @@
 namespace gangway::transfer {
 
 enum class SlowHosts { kAsk, kPassOver };
-using Puller = std::function<Task<net::WithPayload<proto::Pulled>>(const proto::Pull&)>;
+
+// How to speak to a source that is no PageSender.
+struct Puller {
+  std::function<Task<net::WithPayload<proto::Pulled>>(const proto::Pull&)> pull;
+  std::function<void(const proto::PullAck&)> acknowledge;
+};
 
 // What all offers of one transfer share at its destination. Loop only.
 struct Destination {
@@ -21,7 +26,7 @@ struct Destination {
   SavingEstimate savings = {};
   proto::PageCounts received = {};  // as in MoveRecord. It lacks zero pages and the wire's headers
   bool stopped = false;
-  Puller puller = nullptr;  // only for a source that is no PageSender
+  std::optional<Puller> puller = {};
   std::shared_ptr<const dedup::StagedGuest::Layout> staged_layout = nullptr;  // of its guest
 
   bool is_within_rack() const { return source->peer().rack == session->rack(); }
@@ -31,6 +36,7 @@ struct Destination {
 
   Task<net::WithPayload<proto::Pulled>> pull(const net::WithPayload<proto::Pull>& request,
                                              bool in_bulk) const;
+  void acknowledge(const proto::PullAck& ack) const;
 
   // A neighbour that is slow or unreachable has not failed until the rack's leader says so. Then it
   // is taken to have nothing. With kPassOver the result is absent once it is known to be slow.

@@ -52,7 +52,7 @@ void PagePlacer::note_crossing(const WrittenPages& written, PulledSize size, uin
                                      dedup::share_fingerprints(written.label.fingerprints)};
   session.store().core_transfers().add(transfer);
   if (!written.frame) session.records().add(transfer, std::move(callbacks));
-  if (!destination_.puller) acknowledge(written, transfer.frame, size);
+  acknowledge(written, transfer.frame, size);
 }
 
 void PagePlacer::acknowledge(const WrittenPages& written, uint64_t transfer,
@@ -66,7 +66,7 @@ void PagePlacer::acknowledge(const WrittenPages& written, uint64_t transfer,
     ack.set_similar_bytes(size.wire_bytes);
     ack.set_plain_bytes(size.plain_bytes);
   }
-  destination_.source->tell(ack);
+  destination_.acknowledge(ack);
 }
 
 }  // namespace gangway::transfer

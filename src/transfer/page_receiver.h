@@ -16,7 +16,6 @@ class PageReceiver {
   PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink, Keeping keeping,
                net::ConnectionPtr source, std::string label);
 
-  // For a source that is no PageSender. It is sent no PullAck.
   void pull_with(Puller puller) { destination_.puller = std::move(puller); }
 
   // Lets pages come as deltas against what this host has staged of that guest.

@@ -25,7 +25,8 @@ else()
     PROPERTIES LABELS long)
   foreach(case HangBeforeAPause RefusedCopy ReturnAndDeparture RestoreOnAHungDisk
       RestoreOnAnEmptyAndFullDisk SourceLostBesideAnOldList DestinationLostBesideAnOldList
-      ResendOfADomain ResendAfterAStaging ResendToAnUnreadableHost)
+      ResendOfADomain ResendAfterAStaging ResendToAnUnreadableHost ResendOfAReplica
+      ResendOfAReplicaTakenUpLate ReplicaLostInFlight)
     add_test(NAME Simulator.${case} COMMAND gangway-sim --case ${case} --seeds 10)
   endforeach()
   foreach(case Silence ClaimsOfASilentMove LostHostOfAMove RebootedSource RestartedDestination)

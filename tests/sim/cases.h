@@ -12,6 +12,9 @@ void refuse_a_copy(uint64_t seed);
 void return_one_guest_as_another_leaves(uint64_t seed);
 void restore_on_a_hung_disk(uint64_t seed);
 void restore_on_an_empty_and_full_disk(uint64_t seed);
+void resend_a_replica(uint64_t seed);
+void resend_a_replica_under_two_coordinators(uint64_t seed);
+void lose_a_replicas_pages_in_flight(uint64_t seed);
 
 // With domains.
 void lose_a_source_beside_an_old_list(uint64_t seed);

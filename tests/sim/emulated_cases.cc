@@ -70,6 +70,48 @@ void await_restore_on(const Machine& host, const std::string& path) {
   await_emulated_calm();
 }
 
+void as_soon_as(std::function<bool()> condition, std::function<void()> event) {
+  world().after(100us, nullptr, [=] { condition() ? event() : as_soon_as(condition, event); });
+}
+
+// Guest g0 runs on r2b. Only r3 can take over the replica on r2a, and it will read from r2a.
+void set_up_an_off_rack_copy(uint64_t seed) {
+  set_up(seed, /*guests=*/1, /*has_spare_host=*/false);
+  machine_named("r2a").refuses_guests = true;
+  drain_under_the_rule(kCap);
+  await_emulated_calm();
+  require(record_of("g0").owner() == "r2b", "g0 is not on r2b");
+}
+
+void wipe_r3() {
+  spdlog::info("FAULT: r3 loses power, and its disks come back empty");
+  const Duration length = world().between(100ms, 900ms);
+  for (Machine* host : {&machine_named("r3a"), &machine_named("r3b")}) {
+    host->disk_damaged = true;
+    host->out_until = now() + length;
+    cut_power(*host);
+    wipe_disk(*host);
+    world().after(length, nullptr, [host] {
+      host->mute = false;
+      restore_power(*host);
+      start_daemon(*host, kCap);
+    });
+  }
+}
+
+bool has_r3a_received_pages() {
+  const Path log = machine_named("r3a").arrivals_log();
+  return exists(log) && file_size(log) > 0;
+}
+
+api::Drain drain_r2a_and_count_resends() {
+  const Time began = now();
+  const api::Drain drain = drain_replicas_of("r2a", kCap);
+  audit_resends(drain, began, /*undisturbed=*/false);
+  await_emulated_calm();
+  return drain;
+}
+
 }  // namespace
 
 // A pause is one of the source's first urgent calls, so each seed lets another of those hang.
@@ -173,6 +215,44 @@ void restore_on_an_empty_and_full_disk(uint64_t seed) {
   restore_power(host);
   start_daemon(host, kCap);
   await_restore_on(host, "a guest was restored on an empty and full disk");
+}
+
+// Only the replica's holder still knows of the first crossing.
+void resend_a_replica(uint64_t seed) {
+  set_up_an_off_rack_copy(seed);
+  as_soon_as(has_r3a_received_pages, wipe_r3);
+  drain_r2a_and_count_resends();
+}
+
+// The second coordinator finds the copy done, and no record names its sender any more.
+void resend_a_replica_under_two_coordinators(uint64_t seed) {
+  set_up_an_off_rack_copy(seed);
+  as_soon_as(has_r3a_received_pages, wipe_r3);
+  as_soon_as([] { return !has(record_of("g0").image().hosts(), "r2a"); },
+             [] {
+               Machine& coordinator = *coordinator_machine();
+               spdlog::info("FAULT: kill: {}", coordinator.name);
+               kill_daemon(coordinator);
+               start_daemon(coordinator, kCap);
+             });
+  if (drain_r2a_and_count_resends().resent() > 0)
+    note("a new coordinator counted the resends of a replica");
+}
+
+// The new holder falls mute while pages are on their way to it, so nobody is told that they arrive.
+void lose_a_replicas_pages_in_flight(uint64_t seed) {
+  constexpr uint64_t kBurstOfPages = 8 * kKiB;  // no other message is as long
+  set_up_an_off_rack_copy(seed);
+  const auto sent = std::make_shared<uint64_t>(bytes_out_of("r2"));
+  as_soon_as(
+      [=] { return bytes_out_of("r2") - std::exchange(*sent, bytes_out_of("r2")) > kBurstOfPages; },
+      [] {
+        machine_named("r3a").mute = true;
+        world().after(20ms, nullptr, wipe_r3);
+      });
+  const api::Drain drain = drain_r2a_and_count_resends();
+  if (drain.pages().lost_in_flight() > 0 && has(drain.uncounted_racks(), "r3"))
+    note("a replica's pages were lost in flight, and the report said so");
 }
 
 }  // namespace gangway::sim

@@ -184,6 +184,10 @@ api::Drain drain_under_the_rule(uint64_t cap) {
                      [&](const api::Drain& drain) { progress.check(drain); });
 }
 
+api::Drain drain_replicas_of(const std::string& host, uint64_t cap) {
+  return see_through(request_for(host, "", cap), [](const api::Drain&) {});
+}
+
 void drain_under_lasting_faults(uint64_t cap) {
   const std::string rack = world().one_in(2) ? "r1" : "r2";
   const uint64_t kind = world().below(6);

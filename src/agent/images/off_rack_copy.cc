@@ -53,14 +53,23 @@ Task<std::optional<vault::Frame>> OffRackCopy::receive(net::ConnectionPtr holder
   transfer::BufferSink sink(ledger::dedup_domain_of(guest_), label.fingerprints.size());
   transfer::PageReceiver receiver(session_, sink, transfer::Keeping::kCache, holder,
                                   "guest=" + guest_.name());
-  receiver.pull_with([&](const proto::Pull& pull) -> Task<net::WithPayload<proto::Pulled>> {
+  const auto pull_from_frame =
+      [&](const proto::Pull& pull) -> Task<net::WithPayload<proto::Pulled>> {
     proto::PullFromFrame from_frame;
     *from_frame.mutable_frame() = frame;
     from_frame.set_wanted(pull.wanted());
+    from_frame.set_offer(pull.offer());
+    from_frame.set_attempt(request.attempt());
     auto reply = co_await holder->call_with<proto::Pulled>(from_frame, {}, 10min);
     pages_pulled_ += transfer::read_bitmap(pull.wanted(), label.fingerprints.size()).size();
     co_return reply;
-  });
+  };
+  const auto acknowledge = [&](const proto::PullAck& ack) {
+    proto::FramePullAck message;
+    *message.mutable_ack() = ack;
+    holder->tell(message);
+  };
+  receiver.pull_with({pull_from_frame, acknowledge});
   while ((co_await receiver.accept(offered.offer())).check() != offered.check()) {
     request.set_attempt(request.attempt() + 1);  // two pages have one fingerprint
     if (request.attempt() == page::Fingerprinter::kMaxAttempts)

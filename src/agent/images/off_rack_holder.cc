@@ -26,18 +26,29 @@ struct OpenFrame {
   Buffer pages;
 };
 
+// The pages of one offer that have been pulled, and not yet acknowledged.
+struct Unacknowledged {
+  std::string drain;
+  std::map<uint32_t, page::Fingerprint> pages;  // by their place in the frame
+};
+using UnacknowledgedByOffer = std::map<uint64_t, Unacknowledged>;  // a connection's state
+
 class Holder {
  public:
-  Holder(vault::Vault& vault, rack::Member& member) : vault_(vault), member_(member) {}
+  Holder(vault::Vault& vault, rack::Member& member, dedup::SentLog& sent_log)
+      : vault_(vault), member_(member), sent_log_(sent_log) {}
 
   Task<proto::FrameOffered> offer(const proto::OfferFrame& request, net::Call& call);
   Task<proto::Pulled> answer(const proto::PullFromFrame& request, net::Call& call);
+  Task<proto::Done> note(const proto::FramePullAck& message, net::Call& call);
 
  private:
   Task<OpenFrame> open(const proto::GetFrame& request, net::Connection& reader);
+  Task<proto::Gang> terms_of(const proto::HostAssignments::OffRackCopy& copy, uint32_t attempt);
 
   vault::Vault& vault_;
   rack::Member& member_;
+  dedup::SentLog& sent_log_;
   Semaphore reading_{kReadsAtOnce};
 };
 
@@ -68,13 +79,19 @@ Task<OpenFrame> Holder::open(const proto::GetFrame& request, net::Connection& re
   co_return opened;
 }
 
+Task<proto::Gang> Holder::terms_of(const proto::HostAssignments::OffRackCopy& copy,
+                                   uint32_t attempt) {
+  if (copy.drain().empty() || attempt >= page::Fingerprinter::kMaxAttempts)
+    throw Error(Error::kDenied, "no drain sends such a replica");
+  co_return co_await dedup::terms_for(member_.permissions(), copy.drain(), copy.dedup_domain());
+}
+
 Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::Call& call) {
   const OpenFrame frame = co_await open(request.frame(), *call.connection);
   const proto::HostAssignments::OffRackCopy& copy = frame.permit->off_rack_copy();
-  if (copy.drain() != request.drain() || request.attempt() >= page::Fingerprinter::kMaxAttempts)
+  if (copy.drain() != request.drain())
     throw Error(Error::kDenied, "that drain sends no such replica to {}", call.caller().name);
-  const proto::Gang gang =
-      co_await dedup::terms_for(member_.permissions(), request.drain(), copy.dedup_domain());
+  const proto::Gang gang = co_await terms_of(copy, request.attempt());
   const page::Fingerprinter fingerprinter =
       dedup::fingerprinter_of(gang, copy.dedup_domain(), request.attempt());
   const page::Prover prover(fingerprinter, member_.name(), call.caller().name);
@@ -93,6 +110,7 @@ Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::C
   }
   transfer::write_runs(pages, *offer.mutable_pages());
   offer.set_fingerprints(transfer::write_fingerprints(fingerprints, gang.fingerprint_bytes()));
+  offer.set_id(random_id());
   offer.set_attempt(request.attempt());
   offer.set_ticket(ledger::make_ticket(copy.ticket_key(), fingerprinter.seed(), fingerprints));
   *offer.mutable_allowance() = replication::make_allowance(
@@ -107,26 +125,56 @@ Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::C
 
 Task<proto::Pulled> Holder::answer(const proto::PullFromFrame& request, net::Call& call) {
   const OpenFrame frame = co_await open(request.frame(), *call.connection);
+  const proto::HostAssignments::OffRackCopy& copy = frame.permit->off_rack_copy();
+  const page::Fingerprinter fingerprinter = dedup::fingerprinter_of(
+      co_await terms_of(copy, request.attempt()), copy.dedup_domain(), request.attempt());
   const auto wanted = transfer::read_bitmap(request.wanted(), frame.pages.size() / kPageSize);
+  std::vector<page::Fingerprint> fingerprints;
   call.reply_payload = co_await compute().run([&] {
     const Buffer plain(wanted.size() * kPageSize);
     for (size_t k = 0; k < wanted.size(); ++k)
       page::copy_page(page::page_at(frame.pages.span(), wanted[k]), page::page_at(plain.span(), k));
+    for (const auto& hash : page::hash_pages(plain.span()))
+      fingerprints.push_back(fingerprinter(hash.digest));
     return page::compress(plain, page::Effort::kCore);
   });
+  if (call.caller().rack != member_.network().identity().rack) {
+    Unacknowledged& open = call.connection->state<UnacknowledgedByOffer>()[request.offer()];
+    open.drain = copy.drain();
+    for (size_t k = 0; k < wanted.size(); ++k) open.pages[wanted[k]] = fingerprints[k];
+    sent_log_.note_replica_sent(copy.drain(), call.caller().rack, wanted.size());
+  }
   proto::Pulled reply;
   reply.set_whole(request.wanted());
   reply.set_whole_bytes(call.reply_payload.size());
   co_return reply;
 }
 
+Task<proto::Done> Holder::note(const proto::FramePullAck& message, net::Call& call) {
+  const proto::PullAck& ack = message.ack();
+  auto& offers = call.connection->state<UnacknowledgedByOffer>();
+  const auto open = offers.find(ack.offer());
+  if (open == offers.end()) throw Error(Error::kInvalid, "nothing of that offer was pulled");
+  std::vector<page::Fingerprint> arrived;
+  for (const uint32_t i : transfer::read_bitmap(ack.which(), vault::kMaxPagesInFrame)) {
+    if (const auto page = open->second.pages.extract(i)) arrived.push_back(page.mapped());
+  }
+  if (arrived.empty()) throw Error(Error::kInvalid, "none of those pages was pulled");
+  sent_log_.note_replica_arrived(open->second.drain, call.caller().rack,
+                                 {ack.frame(), static_cast<vault::Origin>(ack.origin()),
+                                  dedup::share_fingerprints(std::move(arrived))});
+  if (open->second.pages.empty()) offers.erase(open);
+  co_return proto::Done();
+}
+
 }  // namespace
 
-void serve_off_rack_copies(vault::Vault& vault, rack::Member& member) {
-  const auto holder = std::make_shared<Holder>(vault, member);
+void serve_off_rack_copies(vault::Vault& vault, rack::Member& member, dedup::SentLog& sent_log) {
+  const auto holder = std::make_shared<Holder>(vault, member, sent_log);
   net::Router& router = member.network().router();
   router.on<proto::OfferFrame>(net::Allow::kHosts, std::bind_front(&Holder::offer, holder));
   router.on<proto::PullFromFrame>(net::Allow::kHosts, std::bind_front(&Holder::answer, holder));
+  router.on<proto::FramePullAck>(net::Allow::kHosts, std::bind_front(&Holder::note, holder));
 }
 
 }  // namespace gangway::agent

@@ -139,8 +139,9 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
 
 Task<> Closer::close() {
   const size_t counted_moves = cluster_.records.moves_of(state_.id()).size();
-  const api::Drain resends = co_await count_resends(
-      {cluster_, state_.record, state_.entered, state_.began, state_.is_taken_up_late});
+  const api::Drain resends =
+      co_await count_resends({cluster_, state_.record, state_.entered, state_.began,
+                              state_.is_taken_up_late, state_.replica_hosts});
   const SafetyEvidence evidence = co_await wait_for_hosts();
   if (definitions_.step()) co_return;  // the hosts may have only just listed some
   const std::string on_hosts = why_hosts_are_in_use(cluster_, state_.record, evidence);

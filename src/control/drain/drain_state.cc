@@ -1,5 +1,8 @@
 #include "control/drain/drain_state.h"
 
+#include "control/state/reserves.h"
+#include "ledger/rules/uncommitted.h"
+
 namespace gangway::control {
 
 constexpr uint64_t kMostBytesOfMove = kGiB * kMiB;  // so that no sum overflows
@@ -134,10 +137,27 @@ void DrainState::use_rack(const std::string& rack) {
   if (!uplinks_at_start.contains(rack)) uplinks_at_start[rack] = cluster.racks.uplink(rack);
 }
 
+// A new coordinator learns here of the racks that the earlier one had replicas copied to.
+void DrainState::note_replicas(const proto::Image& image) {
+  if (image.off_rack().drain() != id()) return;
+  Names hosts(image.hosts().begin(), image.hosts().end());
+  hosts.insert(image.wanted().begin(), image.wanted().end());
+  for (const std::string& host : hosts) {
+    if (!replica_hosts.insert(host).second) continue;
+    const std::string& rack = cluster.records.rack_of(host);
+    if (!rack.empty() && rack != image.rack() &&
+        record.cap_bits_per_second() >= Reserves(cluster.records).lowest_cap(rack))
+      cluster.replica_racks[id()].insert(rack);
+  }
+}
+
 void DrainState::note_guest(const std::string& name) {
   const auto* guest = cluster.records.guest(name);
   if (guest != nullptr && guest->image().off_rack().drain() == id()) {
     off_rack_pages[name] = guest->image().off_rack().pages();
+  }
+  if (guest != nullptr) {
+    for (const proto::Image* image : ledger::images_of(*guest)) note_replicas(*image);
   }
   const auto known = guests.find(name);
   guest_changes += known != guests.end();

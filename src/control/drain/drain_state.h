@@ -62,6 +62,7 @@ class DrainState {
   std::map<std::string, api::Uplink> uplinks_at_start;  // of every rack that the drain uses
   Names entered;                                        // the racks that a move was opened into
   std::map<std::string, uint64_t> off_rack_pages;       // by guest
+  Names replica_hosts;  // those that have held or wanted an image that it copies off its rack
   struct Sent {
     uint64_t bytes = 0;
     double slowdown = 0;
@@ -81,6 +82,7 @@ class DrainState {
 
  private:
   void note_guest(const std::string& name);
+  void note_replicas(const proto::Image& image);
   LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
   void count_stops();

@@ -51,6 +51,19 @@ Names staging_sources(const GangHistory& gang, const std::string& rack) {
   return sources;
 }
 
+// Any holder of an image may have sent its pages to a new holder. Those that were dropped under an
+// earlier coordinator are no longer named, and were among the hosts that the drain empties.
+Names replica_sources(const GangHistory& gang, const std::string& rack) {
+  const auto is_there = [&](const std::string& host) { return may_be_in(gang, rack, host); };
+  if (std::ranges::none_of(gang.replica_hosts, is_there)) return {};
+  Names sources = gang.replica_hosts;
+  if (gang.record.coordinator_term() != gang.cluster.term.number()) {
+    for (const std::string& host : gang.cluster.records.hosts_in(gang.record)) sources.insert(host);
+  }
+  std::erase_if(sources, [&](auto& host) { return last_record_of(gang, host).rack() == rack; });
+  return sources;
+}
+
 // A host of an unknown rack stands for that rack.
 Names entered_racks(const GangHistory& gang) {
   Names racks = gang.entered;
@@ -116,6 +129,7 @@ bool may_have_resent(const GangHistory& gang) {
 // from the coordinator alone, so its sources are asked.
 proto::CountResends count_request_for(const GangHistory& gang, const std::string& rack) {
   Names sources = staging_sources(gang, rack);
+  sources.merge(replica_sources(gang, rack));
   for (const proto::MoveRecord* move : moves_that_send(gang)) {
     if (may_be_in(gang, rack, move->destination())) sources.insert(move->source());
   }
@@ -134,13 +148,18 @@ proto::CountResends count_request_for(const GangHistory& gang, const std::string
   return request;
 }
 
+bool have_all_answered(const GangHistory& gang, const Names& sources,
+                       const proto::ResendCount& resends) {
+  return std::ranges::all_of(sources, [&](const std::string& source) {
+    return !has_been_out(gang, source) && has(resends.answered_sources(), source);
+  });
+}
+
 // A pass has no record. So each source must have stayed up and have answered, and they must have
 // named a pass for each guest. The confirmed ids are of moves and passes alike.
 bool are_passes_known(const GangHistory& gang, const std::string& rack,
                       const proto::ResendCount& resends) {
-  for (const std::string& source : staging_sources(gang, rack)) {
-    if (has_been_out(gang, source) || !has(resends.answered_sources(), source)) return false;
-  }
+  if (!have_all_answered(gang, staging_sources(gang, rack), resends)) return false;
   std::set<uint64_t> confirmed(resends.confirmed_moves().begin(), resends.confirmed_moves().end());
   const proto::Staging& staging = gang.record.staging();
   for (const proto::MoveRecord* move : moves_into(gang, rack)) confirmed.erase(move->id());
@@ -163,7 +182,8 @@ bool is_exact(const GangHistory& gang, const std::string& rack, const proto::Res
   if (!gang.cluster.records.what_hides_a_move_of(gang.id()).empty()) return false;
   return !may_have_lost_record(gang, rack) ||
          (gang.cluster.records.unreadable_moves_of(gang.id()) == 0 &&
-          are_passes_known(gang, rack, resends) &&
+          are_passes_known(gang, rack, resends) && resends.replica_pages_in_flight() == 0 &&
+          have_all_answered(gang, replica_sources(gang, rack), resends) &&
           std::ranges::all_of(moves_into(gang, rack), is_known));
 }
 
@@ -184,6 +204,11 @@ Task<> count_in_rack(const GangHistory& gang, std::string rack, api::Drain& summ
         }
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
+      }
+      // Without a failure they are only still on their way.
+      if (reply.replica_pages_in_flight() > 0 && may_have_lost_record(gang, rack)) {
+        summary.mutable_pages()->set_lost_in_flight(summary.pages().lost_in_flight() +
+                                                    reply.replica_pages_in_flight());
       }
       if (!is_exact(gang, rack, reply)) summary.add_uncounted_racks(rack);
       co_return;
@@ -214,7 +239,9 @@ Task<api::Drain> count_resends(GangHistory gang) {
 // sources that answer.
 void add_resends(const api::Drain& resends, api::Drain& summary) {
   const uint64_t by_moves = summary.pages().disk_bytes_resent();
+  const uint64_t lost = summary.pages().lost_in_flight() + resends.pages().lost_in_flight();
   summary.MergeFrom(resends);
+  if (lost > 0) summary.mutable_pages()->set_lost_in_flight(lost);
   if (by_moves > summary.pages().disk_bytes_resent())
     summary.mutable_pages()->set_disk_bytes_resent(by_moves);
 }

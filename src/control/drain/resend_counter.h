@@ -11,6 +11,7 @@ struct GangHistory {
   const Names& entered;           // the racks that it may have sent pages into
   Time began;                     // when this coordinator took it up
   bool is_taken_up_late = false;  // moves had begun by then
+  Names replica_hosts = {};       // as in DrainState
 
   const std::string& id() const { return record.gang().id(); }
 };

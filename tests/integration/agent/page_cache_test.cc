@@ -279,12 +279,13 @@ TEST_P(PageCacheTest, AHostThatIsShortOfMemoryPullsForFewerOffers) {
   size_t pulling = 0, most = 0;
   bool may_answer = false;
   CondVar changed;
-  receiver.pull_with([&](const proto::Pull&) -> Task<net::WithPayload<proto::Pulled>> {
+  const auto pull = [&](const proto::Pull&) -> Task<net::WithPayload<proto::Pulled>> {
     most = std::max(most, ++pulling);
     co_await changed.until([&] { return may_answer; });
     --pulling;
     co_return net::WithPayload<proto::Pulled>();
-  });
+  };
+  receiver.pull_with({pull, [](const proto::PullAck&) {}});
   const auto most_pulls = [&](size_t awaited) {
     size_t offered = most = 0;
     may_answer = false;

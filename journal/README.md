@@ -253,6 +253,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [tuning-virsh](tuning-virsh.md) | The best settings for `virsh migrate` |
 | [separate-machines](separate-machines.md) | Domains on separate machines: a source's speed, a full rack, its faults, and twenty domains a host |
 | [two-racks](two-racks.md) | 1,280 domains on 195 machines: where the time goes |
+| [limit-of-a-small-move](limit-of-a-small-move.md) | Where the cores and the waits of a small move go, and why twice virsh's speed is out of reach there |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | Timings on the way to 0.3.0 |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | Timings on the way to 0.2.0 |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The figures of release 0.1.0 |
@@ -282,6 +283,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [review-of-the-tests-of-cordons](review-of-the-tests-of-cordons.md) | Are the changed tests of cordons, rolls and the store as strict as before? |
 | [review-of-the-last-changed-tests](review-of-the-last-changed-tests.md) | Are the last changed tests as strict as before? |
 | [review-of-the-tests-of-moves](review-of-the-tests-of-moves.md) | Review of the changed tests of moves |
+| [review-of-the-tests-of-the-fast-tail](review-of-the-tests-of-the-fast-tail.md) | Are the tests that changed with the fast tail as strict as before? |
 | [review-of-the-tests-of-recovery](review-of-the-tests-of-recovery.md) | Review of the tests that changed with the recovery from a lost host |
 | [review-of-loosened-tests](review-of-loosened-tests.md) | Which tests and promises are still weaker than they were? |
 | [record-after-the-fixes](record-after-the-fixes.md) | Which promises held in a record of `8446fa29` under faults? |

@@ -10,6 +10,8 @@ A fault test may not get easier. So a reviewer who wrote none of it read each te
 | `DomainsTest.AGuestThatStopsAfterItsMoveWasStillMoved`, removed in 28159f9a | It guarded [a moved guest that was called not moved](bugs/moved-guest-is-called-not-moved.md). A later answer now names such a guest on purpose, as "was moved to B, but". `SightingsTest.ALaterAnswerLooksAgain…` asserts that the stored result stays, but not that the entry has its `destination`. Only a guest that runs elsewhere has its wording tested | Assert that `destination`. The product is right today |
 | The simulator's audit of resends, in fd281aca | A drain's unreadable record is a failure, and so allows counted resends. But any such record, at any time, now excuses both drains of its seed. That is 9 of the first 24 seeds of `--unreadable` | Excuse only the drain whose own record was unreadable while it was open |
 
+Both have since been restored in that way.
+
 ## Wrong before
 
 The simulator's audit of safe places (3ff2cd4b) now admits one more case, and rightly. An owner has started a domain on a host that was called safe, its move has failed there, and Gangway makes up for the autostart that libvirt owed.

@@ -70,10 +70,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
-- **Open:** [A source whose daemon restarts after the handover never reads its disks again](restarted-source-never-checks-its-disks.md)
 - [A backing chain ends too early, or goes on below a raw file](backing-chain-is-misread.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
+- [A destination names the disks of a transient domain that was never handed over](transient-copy-boots-beside-its-owner.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
 - [A disk that changes during a move is not checked again](disks-change-after-their-check.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
@@ -101,6 +101,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A settled domain reads another base image](settled-domain-reads-another-base-image.md)
 - [A settled domain reads another block device as its base image](settled-domain-reads-another-block-device.md)
 - [A shut-off domain arrives on a base image that has changed since it was compared](base-changes-at-the-destination.md)
+- [A source whose daemon restarts after the handover never reads its disks again](restarted-source-never-checks-its-disks.md)
 - [After a failed sync, a second one passes for proof of the data](second-sync-passes-for-the-first.md)
 - [After a move, block copies, Nova's snapshots and reverts fail](moved-domain-keeps-a-label.md)
 - [An arrival takes a file of another arrival, or of a neighbour's next boot](two-arrivals-claim-one-file.md)
@@ -112,8 +113,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
 - [No host restarts a domain whose shared base image has been written to](restart-waits-for-a-base-image-that-was-written-to.md)
 - [On NFS a move deletes the last name of a replaced image](replaced-image-is-deleted-on-nfs.md)
+- [One free cluster hides an unseen write to the clusters beside it](free-cluster-excuses-its-neighbours.md)
 - [The advised `vm settle` opens a qcow2 disk as raw](advised-settle-opens-a-qcow2-disk-as-raw.md)
 - [The label of 0.2.0 cannot be told from an administrator's](old-label-cannot-be-told-from-an-administrators.md)
+- [The permit to start an arrived domain boots a torn copy of its disks](permit-boots-a-torn-copy.md)
 - [With NFS 3, a lock that outlasts a move hangs the destination's libvirtd](lock-outlasts-a-move.md)
 - [`vm settle --discard` gives old local disks their names back without a word](discard-names-a-stale-local-disk.md)
 - [`vm settle --disk` puts a LUKS disk's encryption on its overlay](settled-overlay-gets-the-encryption-of-its-base.md)
@@ -264,6 +267,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A file system that Gangway does not know counts as a host's own disk](unknown-file-system-counts-as-local.md)
 - [A look at a file that fails counts as "there is none"](failed-look-counts-as-no-file.md)
 - [A lost source's accepted migration later unplugs the evacuated guest](nova-lost-source-leaves-an-accepted-migration.md)
+- [A move fills the unplugged part of a virtio-mem device in huge pages or a private memfd](move-fills-unplugged-huge-pages.md)
 - [A move fills unplugged shared memory, and the kernel kills the guest](move-fills-unplugged-memory.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
 - [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
@@ -316,7 +320,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A move misses what happens to its domain (`meanwhile`)
 
-- **Open:** [A waiting command finds the guest paused if the daemon dies in the pause](waiting-command-finds-the-guest-paused.md)
 - **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A guest that goes to sleep just before its pause is woken](guest-that-sleeps-before-its-pause-is-woken.md)
@@ -348,6 +351,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A suspend is undone if an idle KVM guest has run only briefly](short-run-of-an-idle-kvm-guest-is-missed.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
+- [A waiting command finds the guest paused if the daemon dies in the pause](waiting-command-finds-the-guest-paused.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [An abort lets a suspended guest run for a moment](abort-lets-a-suspended-guest-run.md)
 - [An abort or a late pause undoes a suspend, as does an old machine's move](abort-undoes-a-suspend.md)
@@ -617,6 +621,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [In a fleet of domains, a backup calls a rack safe before hosts can dispute it](no-probation-in-a-fleet-of-domains.md)
 - [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
+- [The example puts control hosts outside all racks](example-puts-control-hosts-outside-all-racks.md)
 - [The hosts of a safe rack get guests under a new name of that rack](renamed-rack-leaves-its-cordon.md)
 - [The machine of a control host in `rack01` is called safe](host-of-a-control-daemon-in-rack01-is-called-safe.md)
 - [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
@@ -636,7 +641,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [A domain that stops at its destination cannot start until its source has read its old disks](arrived-domain-waits-for-its-sources-check.md)
 - Gone with its feature: [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - Gone with its feature: [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
 - Gone with its feature: [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
@@ -668,6 +672,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
 - [A domain that is stopped and started at once can be forgotten with its host](restarted-domain-is-lost-between-its-records.md)
 - [A domain that no longer exists is said to be kept](transient-domain-is-said-to-be-kept.md)
+- [A domain that stops at its destination cannot start until its source has read its old disks](arrived-domain-waits-for-its-sources-check.md)
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
@@ -736,6 +741,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Open:** [A guest stays paused if its image is replaced on storage without hard links](image-without-hard-links-is-replaced-in-a-pause.md)
 - **Open:** [Storage that stalls as a guest is stopped freezes it](storage-stalls-as-the-guest-stops.md)
 - **Partly fixed:** [A guest's own lease keeps it paused after a restart of libvirtd](own-lease-keeps-a-guest-paused.md)
+- [A bystander's stall stops a healthy domain in vain](bystander-stops-a-healthy-domain-in-vain.md)
 - [A cancelled pause leaves a running guest suspended](cancelled-pause-leaves-a-guest-suspended.md)
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
@@ -747,6 +753,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
 - [A guest whose file of UEFI variables was deleted is stopped 48 times](deleted-variables-stop-a-guest-again-and-again.md)
 - [A guest's huge pages stay split after one refusal of the kernel](huge-pages-stay-split-after-one-refusal.md)
+- [A move pauses its guest on slow hosts after 3 s, and not after 10](rests-that-were-not-taken-end-a-wait.md)
 - [A move stops a guest whose storage has stalled](stalled-storage-freezes-a-moving-guest.md)
 - [A neighbour's aborts let a domain be stopped again and again](neighbours-aborts-let-a-domain-be-stopped-without-end.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
@@ -794,6 +801,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host joins the leader again that it has just deposed](host-rejoins-the-leader-that-it-has-deposed.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A host that has lost its `libvirt_uri` is never safe](host-without-libvirt-uri-signs-no-answer.md)
+- [A host that is over its memory stays out of its rack after its gangs have ended](host-stays-out-after-its-gangs-end.md)
 - [A large guest's first pages put its destination over `daemon_memory`](early-pages-exceed-daemon-memory.md)
 - [A large reply of OpenStack's makes each coordinator lose its lease](nova-large-reply-stops-each-coordinator.md)
 - [A lock that a move leaves hangs libvirtd on NFS 3](held-lock-hangs-the-destinations-libvirtd-on-nfs3.md)
@@ -828,6 +836,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An optional volume of a stopped pool keeps a domain in place](stopped-pool-keeps-a-domain-in-place.md)
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
+- [An order to a host that the plan had not chosen was withdrawn at once](order-to-another-host-was-withdrawn.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [Another drain's work keeps a stalled drain open](another-drains-work-keeps-a-stalled-drain-open.md)
 - [Any tenant can keep a host from being safe with one port](nova-strangers-port-stops-the-repair.md)
@@ -838,9 +847,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One daemon that is over its `daemon_memory` leaves its rack without a leader](host-short-of-memory-closes-its-rack.md)
 - [One expired certificate closes a whole rack](expired-certificate-closes-a-rack.md)
 - [One hung mount stops the moves of all domains](one-hung-mount-stops-every-drain.md)
+- [One large request deposes the coordinator](oversized-request-deposes-the-coordinator.md)
 - [One unreadable record leaves the cluster without a coordinator](unreadable-record-ends-or-unseats-the-coordinator.md)
 - [Questions about lost domains keep a drain from beginning](questions-about-lost-domains-stall-a-drain.md)
 - [Repeats of a staging grow a daemon without bound](repeated-staging-outgrows-daemon-memory.md)
+- [Ten drains at once push a full host out of its rack](ten-drains-push-a-host-out-of-its-rack.md)
 - [The check of the hook kills a libvirtd that is starting](check-of-the-hook-kills-a-starting-libvirtd.md)
 - [Watching commands lock their administrator out](watchers-lock-their-administrator-out.md)
 - [With virtlockd, no running domain with a local disk moves](lock-manager-keeps-local-disks-in-place.md)
@@ -851,9 +862,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
 - **Open:** [A large domain in huge pages is refused at the default limit](large-domain-in-huge-pages-is-refused.md)
-- **Open:** [A transient domain cannot be settled on the host that has its local disks](transient-domain-with-local-disks-cannot-be-settled.md)
-- **Open:** [An aborted move leaves a backing file in the way of its own domain](aborted-move-leaves-a-backing-file-in-the-way.md)
-- **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
 - **Partly fixed:** [A group's rule misses a member that starts just before the handover](groups-rule-misses-the-last-second.md)
@@ -871,6 +879,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A cordon stays although all its holders have run `uncordon --return`](two-returns-each-wait-for-the-other.md)
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
+- [A dead host's domains have 0 vCPUs](lost-domain-has-no-vcpus.md)
 - [A dead host's domains vanish from every list once it is confirmed off](confirm-off-forgets-the-guests.md)
 - [A dead libvirtd raises no alert under a new coordinator](dead-libvirtd-raises-no-alert-under-a-new-coordinator.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
@@ -928,6 +937,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A moved definition enters the rack of its group's silent member](definition-enters-the-rack-of-a-groups-silent-member.md)
 - [A moved instance keeps its old availability zone](nova-moved-instance-keeps-its-zone.md)
 - [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
+- [A new coordinator opened no move and gave no forecast until hosts had hashed their guests](new-coordinator-waited-for-hashing.md)
 - [A new roll takes an `--until` that has just passed for tomorrow](new-roll-takes-a-passed-time-for-tomorrow.md)
 - [A null in a list makes a request apply to all racks or guests](null-in-a-list-lifts-its-limit.md)
 - [A null in place of a list lifts its limit](null-for-a-list-lifts-its-limit.md)
@@ -939,6 +949,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A plan's time and a drain's progress leave out local files](plan-and-progress-leave-out-local-files.md)
 - [A port that is deleted while a move is prepared puts its instance in ERROR](nova-deleted-port-puts-an-instance-in-error.md)
 - [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
+- [A redirect leads to the wildcard address](redirect-leads-to-the-wildcard-address.md)
 - [A refusal does not name the forgotten host whose cordon causes it](refusal-hides-a-forgotten-hosts-cordon.md)
 - [A refusal lists three possible causes, and advice omits `--stays-off`](refusal-lists-causes-that-it-could-tell-apart.md)
 - [A refused or interrupted command leaves an empty report](refused-command-leaves-an-empty-report.md)
@@ -949,6 +960,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A repeated `vm settle` succeeds although a move file fences the domain](repeated-settle-ignores-a-move-file.md)
 - [A repeated request is refused, or is carried out again](repeated-request-is-judged-anew.md)
 - [A repeated request starts a second drain while a record is unreadable](repeat-starts-a-second-drain-beside-an-unreadable-record.md)
+- [A repeated return has forgotten its guests](repeated-return-has-forgotten-its-guests.md)
 - [A repeated return says that every guest is back, and omits one](repeated-return-forgets-a-hosts-own-drain.md)
 - [A repeated roll forgets how long it has waited for hosts](repeated-roll-forgets-its-wait-for-hosts.md)
 - [A repeated roll is refused after `drains set-cap`, and then loses its cap](repeated-roll-is-refused-after-set-cap.md)
@@ -958,10 +970,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A resent `vm forget` forgets a later domain of the same name](resent-forget-forgets-a-later-domain.md)
 - [A restart of virtnetworkd bars its host](restart-of-virtnetworkd-bars-the-host.md)
+- [A return after a restore omits guests](return-after-a-restore-omits-guests.md)
+- [A return exits with 0 although a running guest stays away](return-exits-0-though-a-running-guest-stays-away.md)
 - [A return leaves guests away, or takes them to the wrong rack](return-forgets-where-guests-came-from.md)
 - [A return leaves out the guests of a forgotten host](return-omits-a-forgotten-hosts-guests.md)
 - [A return leaves out the guests of an unreadable drain](return-leaves-out-an-unreadable-drain.md)
 - [A return omits a guest for an old drain's sake](return-omits-a-guest-for-an-old-drains-sake.md)
+- [A return omits a guest whose move is uncommitted](return-omits-a-guest-whose-move-is-uncommitted.md)
 - [A return omits a guest whose old home is cordoned again](return-omits-a-guest-whose-old-home-is-cordoned-again.md)
 - [A return takes a guest from its home once a record has been dropped](return-takes-a-guest-from-home-once-a-record-is-dropped.md)
 - [A return takes a guest that `vm move` has brought home](return-takes-a-guest-that-was-moved-home.md)
@@ -983,6 +998,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A stopped roll is not shown, and a skipped staging is not explained](roll-is-silent-about-its-state.md)
 - [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)
 - [A suspended domain that has run is refused as one that has not](suspended-domain-that-has-run-is-refused.md)
+- [A transient domain cannot be settled on the host that has its local disks](transient-domain-with-local-disks-cannot-be-settled.md)
 - [A trial on IPv6's loopback address is taken for one machine](trial-on-ipv6-loopback-is-one-machine.md)
 - [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
@@ -990,6 +1006,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
 - [After a restart, a staged guest of zeros is said to have lost pages](restart-calls-a-guest-of-zeros-lost.md)
 - [An IPv6 address passes `--check`, and the daemon then cannot use it](ipv6-passes-the-check-and-does-not-work.md)
+- [An aborted move leaves a backing file in the way of its own domain](aborted-move-leaves-a-backing-file-in-the-way.md)
 - [An empty filter in a URL lists every guest](empty-filter-in-a-url-lists-every-guest.md)
 - [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
@@ -1002,6 +1019,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An unfinished Prepare is taken for a definition](unfinished-prepare-is-taken-for-a-definition.md)
 - [An unknown label takes a domain out of its group](unknown-label-takes-a-domain-out-of-its-group.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
+- [Beside 16 stagings, a drain has no history](history-is-empty-beside-sixteen-stagings.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Events name nobody for an administrator whose name is a BMPString](name-that-is-not-utf8-is-lost.md)
 - [Fractions and capitals in rates are misread](fractions-and-capitals-in-rates-are-misread.md)
@@ -1010,6 +1028,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Nobody repairs a migration that fails in Nova's conductor](nova-conductors-failure-is-not-repaired.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
 - [One domain with a name in Latin-1 silences its host](domain-name-that-is-not-utf8-silences-its-host.md)
+- [Past 500 shut-off domains, a drain and its dry run leave the rest out in silence](lists-are-cut-short-in-silence.md)
 - [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
 - [Python 3.13 refuses the API's certificate](strict-clients-refuse-the-certificates.md)
 - [Rates and lists are refused as people type them](typed-rates-and-lists-are-refused.md)
@@ -1026,6 +1045,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The doctor calls a network ready that drops large packets](doctor-misses-a-wrong-mtu.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The doctor vouches for a lock that stops nothing](doctor-vouches-for-a-lock-that-stops-nothing.md)
+- [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
@@ -1038,7 +1058,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
+- [The dry run puts two namesakes on one host](dry-run-puts-two-namesakes-on-one-host.md)
 - [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
+- [The guest with the highest priority is the one left behind](priority-guest-is-the-one-left-behind.md)
 - [The hook is told that a stopped domain has stayed](hook-is-told-that-a-stopped-domain-stayed.md)
 - [The move of a dead source has statistics of zeros](dead-source-is-given-statistics-of-zeros.md)
 - [The order of NFS mounts keeps domains from moving](order-of-nfs-mounts-keeps-domains-in-place.md)
@@ -1050,6 +1072,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Three commands' helps list no exit statuses](help-lists-no-exit-statuses.md)
+- [Three refusals mislead](three-refusals-mislead.md)
 - [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)
 - [Two cancelled rolls each keep the other's cordon](two-cancelled-rolls-each-keep-the-others-cordon.md)
 - [Two drains put the definitions of a group that is to be kept apart on one host](two-drains-put-a-groups-definitions-on-one-host.md)
@@ -1071,6 +1094,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`certs revoke --superseded` leaves a demoted administrator's certificate valid](superseded-keeps-a-demoted-administrator.md)
 - [`certs revoke --superseded` revokes the current certificate of a name's other role](superseded-revokes-the-other-roles-certificate.md)
 - [`certs revoke` acts on earlier names before it refuses a bad one](certs-revoke-acts-before-it-refuses.md)
+- [`host list` omits a second copy](host-list-omits-a-second-copy.md)
 - [`stage` exits with 0 although a guest's pages were erased](stage-exits-0-although-a-guests-pages-were-erased.md)
 - [`status` counts a guest as running that `vm list` calls unknown](status-counts-a-lost-guest-as-running.md)
 - [`vm create` for a host that is off logs a reboot, and does not say where the guest is](vm-create-accepts-a-host-that-is-off.md)
@@ -1082,6 +1106,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm list` calls a live destination silent after its source is lost](live-destination-is-called-silent.md)
 - [`vm list` omits the domains of a host whose record is unreadable](unreadable-host-hides-its-domains.md)
 - [`vm list` with an empty group or tenant lists every guest](empty-filter-lists-every-guest.md)
+- [`vm move` exits with 0 although a guest is not there](vm-move-exits-0-though-a-guest-is-not-there.md)
 - [`vm move` joins a drain that has finished with its guest](move-joins-a-drain-that-has-finished-with-its-guest.md)
 - [`vm move` says that a guest which it has moved "was not moved"](moved-guest-is-called-not-moved.md)
 - [`vm move` succeeds for a guest on a dead host](move-succeeds-for-a-guest-on-a-dead-host.md)
@@ -1091,6 +1116,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm settle` is refused after a restore](vm-settle-is-refused-after-a-restore.md)
 - [`vm settle` returns while another host still has the definition](settle-returns-while-the-loser-has-its-definition.md)
 - [`vm settle` takes an unreadable record for a move that the store has forgotten](settle-takes-an-unreadable-record-for-a-forgotten-move.md)
+- [`vm show` blames a fault for a committed move](vm-show-blames-a-fault-for-a-committed-move.md)
 - [`vm show` loses a guest's moves when another guest moves often](vm-show-loses-older-moves.md)
 - [nova-manage cannot disconnect a volume on its instance's own host](nova-volume-refresh-is-ignored.md)
 
@@ -1151,6 +1177,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Pages are pulled again when their instance dies](pages-are-pulled-again-after-their-instance-dies.md)
 - [Pausing a drain throws away pages that have crossed](pause-throws-away-pages-that-have-crossed.md)
 - [Resends go uncounted, and the count is called exact](resends-of-unasked-senders-are-not-counted.md)
+- [Resends of an off-rack replica go uncounted, and the count is called exact](resends-of-an-off-rack-replica-are-not-counted.md)
 - [Staged pages are erased for room, and cross twice](staged-pages-are-erased-for-room-and-cross-twice.md)
 
 ## A test fails by chance (`chance`)

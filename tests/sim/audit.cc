@@ -9,6 +9,7 @@
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 #include "sim/saved_image.h"
+#include "sim/unreadable.h"
 
 namespace gangway::sim {
 namespace {
@@ -353,6 +354,8 @@ void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
            std::ranges::count(drain.uncounted_racks(), machine.rack) != 0;
   };
   const auto [arrived, kept] = count_duplicates(drain.id(), came_back_late);
+  // Racks cannot be told of a gang while its drain's record is unreadable, and drop its pages.
+  undisturbed &= !was_unreadable_before("/gangway/drains/" + drain.id(), counted_at);
   require(!undisturbed || arrived == 0, "promise 5: {} pages crossed again, with no fault",
           arrived);
   require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",

@@ -224,11 +224,7 @@ void run_domain_workload(uint64_t seed) {
   world().run_for(1100ms);
   world().run_until([] { return domain_faults().in_force == 0; }, 1h);
   await_calm();
-  // A drain's record has its gang. Racks cannot be told of that while it is unreadable, and drop
-  // the pages that they have pulled. Those must still be counted if they cross again.
-  const bool has_failed = domain_faults().have_struck ||
-                          world().seen.contains("fault: an unreadable record in /gangway/drains");
-  for (const auto& drain : drains) audit_resends(*drain, began, !has_failed);
+  for (const auto& drain : drains) audit_resends(*drain, began, !domain_faults().have_struck);
 }
 
 }  // namespace gangway::sim

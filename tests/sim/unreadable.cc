@@ -5,6 +5,16 @@
 #include "sim/fakes/store.h"
 
 namespace gangway::sim {
+namespace {
+
+auto& first_damaged_at = *new std::map<std::string, Time>;
+
+}  // namespace
+
+bool was_unreadable_before(const std::string& key, Time time) {
+  const auto found = first_damaged_at.find(key);
+  return found != first_damaged_at.end() && found->second < time;
+}
 
 // A kind is drawn first, since events and moves far outnumber the rest.
 void damage_records_now_and_then(const std::function<bool()>& goes_on) {
@@ -25,6 +35,7 @@ void damage_records_now_and_then(const std::function<bool()>& goes_on) {
   spdlog::info("FAULT: {} is unreadable", key);
   note("fault: an unreadable record in " + kind);
   the_store().damage(key);
+  first_damaged_at.try_emplace(key, now());
   world().after(world().between(100ms, 15s), nullptr, [key] { the_store().repair(key); });
   world().after(world().between(0s, 2s), nullptr, again);
 }

@@ -87,6 +87,7 @@ TEST_F(SightingsTest, ALaterAnswerLooksAgainAndTheListKeepsWhatWasTrue) {
     const api::Drain stopped = co_await drain_api().watch_drain(watch);
     EXPECT_EQ(stopped.result(), DrainRecord::DRAINED);
     EXPECT_THAT(stopped.gone(), ElementsAre(IsGone("db", "")));
+    for (const auto& gone : stopped.gone()) EXPECT_EQ(gone.destination(), kDestination);
     EXPECT_THAT((co_await drain_api().confirmed_list()).drains(0).gone(), IsEmpty());
 
     set_db(kDestination, proto::Inventory::Domain::ACTIVE);

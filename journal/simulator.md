@@ -177,3 +177,12 @@ Four failed: one of 76,800 ordinary seeds, none of 19,200 with domains, and thre
   refused the aborted move's fetch, which was [repeated for ever](bugs/aborted-moves-run-on.md).
 - **Mended later:** in seeds 1039211, 1089053 and 1089329, with `--stalls`, a destination's threads hang for good, and the drain had not given up after 123 s. In each, a mirror's call timed out at 60 s.
   What followed was [counted as progress](bugs/drain-outlasts-its-limit-on-a-hung-mirror.md). Since the fix, about 1,200 runs that all had this fault have passed.
+
+## After the shared index, the bypass and the new count of resends
+
+| commit | new seeds | failed |
+|---|---|---|
+| `7dc699fc` | 1,020, in 15 workloads | 0 |
+| `acb7f2e1` | 2,560, in 16 workloads, and 30 for each of 21 scripted cases | 0 |
+
+That is too few to rule out a fault of one run in a thousand. One such was [found just before](bugs/resends-of-an-off-rack-replica-are-not-counted.md).

@@ -77,3 +77,19 @@ A move should wait 10 s for a round under about 105 ms. [It gave up after about 
 A second cancellation is dear, since the last stop waits for the end of the drain. So a domain's second stop now waits 10 s more, for three quick rounds in a row.
 
 The cost is a longer wait on hosts that stay slow. Neither that nor the gain was measured apart: `SourceSlowForAWhile` shows only that each rule saves a stop.
+
+## A source that lacks cores
+
+The next drain at full size, with all of the above, cancelled 3.0% of its pauses, and did not finish. One source had 5 of its 8 cores stolen, and 11 of its moves were aborted for late pauses.
+Each sent about 100 rounds in vain, so **the longer waits did harm there**. A move rested so that its host would calm down, but another was always in its first pass.
+
+**The rule.** On a source that lacks cores, a move that has had slow rounds for a second, or a late pause, gets the host to itself. Other moves then make no offer of their first pass, and start no round.
+That lasts until its pause has ended, for 3 s at most, and three times at most for each pause. A throttled guest neither asks nor waits.
+
+| `SourceWithOneCore`: 16 domains, 24 seeds | left a domain behind | pauses | drain, s |
+|---|---|---|---|
+| before | 20 | 28 to 46 | 20 to over 200 |
+| with the rule | 0 | 16 to 23 | 14 to 28 |
+
+That was measured before a move that is alone got its rests for cores back. In the lab the gain did not show: with a quarter of a core for each source's daemon and a limit of 130 ms, 11 domains took 25 and 30 s with the rule, and 23 to 32 s without.
+A destination that lacks cores has no such rule.

@@ -19,11 +19,27 @@ class LastRounds {
     });
   }
 
+  // On a host that lacks cores even that is too much. One move can have it to itself, and the
+  // others then stand aside. That lasts while the result is kept, but no longer than kLongestAlone.
+  using Alone = std::shared_ptr<Time>;
+  Alone try_to_be_alone() {
+    if (who_is_alone()) return nullptr;
+    const Alone alone = std::make_shared<Time>(now() + kLongestAlone);
+    alone_ = alone;
+    return alone;
+  }
+  Alone who_is_alone() const {
+    const Alone alone = alone_.lock();
+    return alone && now() < *alone ? alone : nullptr;
+  }
+
  private:
+  static constexpr Duration kLongestAlone = 3s;  // for others' offers to end, some rounds, a pause
   static constexpr int kAtOnce = 2;  // one sends while the other's pause waits for libvirt
 
   int taken_ = 0;
   CondVar ended_;
+  std::weak_ptr<Time> alone_;
 };
 
 }  // namespace gangway::move

@@ -30,6 +30,9 @@ constexpr Duration kMaxThrottleInVain = 3s;
 constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
 constexpr Duration kLeastRestForCores = 300ms;
 constexpr int kMaxRestsForCores = 12;
+// Shorter spells of slow rounds are common, and mostly the destination rack's (journal/bypass.md).
+constexpr Duration kWaitBeforeAlone = 1s;
+constexpr int kMaxTimesAlone = 3;
 // Pages with outdated hashes miss the first round, and its account of the progress. To hash a guest
 // again costs a twentieth of its move's CPU, which fewer of them than this would not repay.
 constexpr double kMaxOutdatedShare = 0.125;
@@ -48,7 +51,9 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
               parts.host.late_pauses.of(guest_.instance(), parts.budget.limit(), now()),
               parts.departing.slowdown().steady_throttle()),
       preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination),
-      first_page_(first_chunk(move, guest_) * kPagesInChunk) {}
+      first_page_(first_chunk(move, guest_) * kPagesInChunk) {
+  pages_.stand_aside = [this] { return stand_aside(); };
+}
 
 Task<> Precopy::begin(const proto::MoveOrder& order) {
   proto::BeginMove request;
@@ -145,6 +150,7 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
   set_urgency(AskGrant::CATCHING_UP);
   co_await guest_.scan(Priority::kUrgent);
   for (;;) {
+    co_await stand_aside();
     preparer_.refresh();
     const Time began = now();
     const PrecopyPolicy::Round round = co_await send_round();
@@ -156,6 +162,7 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
     why_not = disks.why_never;
     if (why_not) co_return;
     if (step == Step::kSwitchOver && !disks.fits) step = Step::kWait;
+    if (step == Step::kSwitchOver && (is_in_the_way() || clear_the_host(step))) continue;
     if (step == Step::kSwitchOver && !co_await take_read_turns()) step = Step::kWait;
     if (step == Step::kSwitchOver) co_return co_await prepay_for_pause(round.left);
     if (step == Step::kQuiesce) preparer_.quiesce_again();
@@ -186,9 +193,42 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
 }
 
 Task<> Precopy::rest() {
-  if (!last_rounds_)
+  clear_the_host(Step::kRest);
+  if (!last_rounds_ && !is_alone())
     last_rounds_ = co_await parts_.host.last_rounds.take_turn(now() + policy_.rest());
   policy_.after_rest(now() - round_ended_at_);
+}
+
+bool Precopy::is_alone() const {
+  return alone_ && parts_.host.last_rounds.who_is_alone() == alone_;
+}
+
+// A throttled guest would pay for the wait.
+bool Precopy::is_in_the_way() const {
+  return parts_.host.last_rounds.who_is_alone() && !is_alone() && departing_.throttle() == 0;
+}
+
+Task<> Precopy::stand_aside() {
+  constexpr Duration kLookAgain = 20ms;
+  while (is_in_the_way() && !pages_.has_failed()) co_await sleep(kLookAgain);
+}
+
+// A host that lacks cores never calms down by itself, since some move is always in its first pass.
+// Returns whether this move has just got it to itself.
+bool Precopy::clear_the_host(Step step) {
+  const bool lacks_cores = parts_.host.member.core_wait > 0s;
+  const bool was_late = policy_.late_pauses().count > 0;
+  const bool is_needed =
+      step == Step::kRest
+          ? times_alone_ == 0 && lacks_cores &&
+                (was_late || policy_.waited_for_hosts() >= kWaitBeforeAlone)
+          : times_alone_ < kMaxTimesAlone && (times_alone_ > 0 || (lacks_cores && was_late));
+  if (!is_needed || is_alone() || departing_.throttle() > 0) return false;
+  alone_ = parts_.host.last_rounds.try_to_be_alone();
+  if (!alone_) return false;
+  ++times_alone_;
+  spdlog::debug("it has its host to itself: {}", label_);
+  return true;
 }
 
 Task<PrecopyPolicy::Round> Precopy::send_round() {
@@ -320,7 +360,7 @@ void Precopy::after_cancellation() {
   preparer_.start_over();
   end_turns();
   waits_for_turns_since_.reset();
-  rests_for_cores_ = 0;
+  rests_for_cores_ = times_alone_ = 0;
 }
 
 void Precopy::note_silence() {

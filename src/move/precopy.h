@@ -47,6 +47,7 @@ class Precopy {
   void end_turns() {
     turn_.reset();
     last_rounds_.reset();
+    alone_.reset();
   }
 
   void set_urgency(proto::AskGrant::Urgency urgency);
@@ -64,6 +65,10 @@ class Precopy {
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
   Task<> rest();
+  bool is_alone() const;
+  bool is_in_the_way() const;
+  Task<> stand_aside();
+  bool clear_the_host(PrecopyPolicy::Step step);
   bool note_starvation();
   Task<bool> rest_if_starved();
   Task<bool> take_read_turns();
@@ -99,6 +104,8 @@ class Precopy {
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   LastRounds::Turn last_rounds_;
+  LastRounds::Alone alone_;
+  int times_alone_ = 0;               // since its last pause
   bool has_seen_starvation_ = false;  // so its pause waits for a turn at both hosts
   int rests_for_cores_ = 0;
   std::optional<Time> waits_for_turns_since_;

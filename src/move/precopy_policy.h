@@ -70,6 +70,7 @@ class PrecopyPolicy {
   Step after_round(const Round& round);
   // After kWait: how long to wait, so that the next round is still a short one.
   Duration delay(const Round& round) const;
+  Duration waited_for_hosts() const { return waited_for_hosts_ - rest_; }  // before that rest
   Duration rest() const { return rest_; }
   void after_rest(Duration rested) { waited_for_hosts_ += rested - rest_; }  // a turn cuts it short
 

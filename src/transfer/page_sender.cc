@@ -99,6 +99,7 @@ Task<size_t> PageSender::send(Filter chosen) {
     const auto joined = [&] { return is_urgent() ? 1 : window_.joined(); };
     co_await changed_.until(
         [&] { return window_.has_room(in_window() + joined() - 1, is_urgent()) || failure_; });
+    if (can_wait_ && stand_aside) co_await stand_aside();
     window_.set_cap(member_.view().cap_bits_per_second());
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;

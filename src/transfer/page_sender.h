@@ -32,6 +32,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   void set_can_wait(bool can_wait) { can_wait_ = can_wait; }  // see proto::Offer
   void set_in_pause(bool in_pause) { in_pause_ = in_pause; }
 
+  std::function<Task<>()> stand_aside;  // optional: it is awaited before each offer that can wait
+
   // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
   Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
@@ -42,6 +44,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
+  bool has_failed() const { return failure_.has_value(); }
   // Refuses further pulls, and waits for the pages that are on their way. It gives up once nothing
   // has been sent, by `sent_at`, and nothing has arrived for `patience`. Returns whether they have
   // all arrived.

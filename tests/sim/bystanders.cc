@@ -116,11 +116,12 @@ api::Drain drain(const std::string& place, Duration max_pause) {
   return *drain;
 }
 
-// These are for a scene with one domain.
 void drain_with_stops(int most, Duration max_pause) {
   require(drain("r1", max_pause).safe_to_switch_off() && stops <= most,
-          "the domain was stopped {} times", stops);
+          "domains were stopped {} times", stops);
 }
+
+// For a scene with one domain.
 Machine& destination() {
   return machine_named(record_of_domain(domains().begin()->first)->move().destination());
 }
@@ -190,6 +191,20 @@ void slow_a_source_for_a_while(uint64_t seed) {
   world().after(is_brief ? 9s : 28s, nullptr, [&source] { source.computing_takes = {}; });
   drain_with_stops(is_brief ? 1 : 2, 300ms);
   note("a pause waited until its source had recovered");
+}
+
+// One move's pause fits its limit there, but not beside the other moves' rounds.
+void drain_a_source_with_one_core(uint64_t seed) {
+  world().random.seed(seed);
+  const Scene scene{.destinations = 4, .domains = 16};
+  set_up(scene);
+  Machine& source = machine_named("r1-00");
+  source.has_one_core = true;
+  source.computing_takes = world().between(8ms, 11ms);
+  const Time began = now();
+  drain_with_stops(2 * scene.domains, 300ms);
+  spdlog::info("ONE CORE: {} pauses in {:.1f} s", stops, to_seconds(now() - began));
+  note("pauses took turns at their source's only core");
 }
 
 // Pauses, rounds and the servers themselves all want the same new pages, while views change.

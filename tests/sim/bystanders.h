@@ -14,6 +14,7 @@ void run_bystander_workload(uint64_t seed);
 void stall_a_bystander_in_a_pause(uint64_t seed);
 void stall_a_leader_in_a_long_pause(uint64_t seed);
 void slow_a_source_for_a_while(uint64_t seed);
+void drain_a_source_with_one_core(uint64_t seed);
 void race_for_a_stalled_servers_pages(uint64_t seed);
 
 }  // namespace gangway::sim

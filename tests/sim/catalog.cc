@@ -219,6 +219,8 @@ constexpr Case kCases[] = {
     {"StalledLeader", stall_a_leader_in_a_long_pause, "a pause did not wait for a stalled leader"},
     {"SourceSlowForAWhile", slow_a_source_for_a_while,
      "a pause waited until its source had recovered"},
+    {"SourceWithOneCore", drain_a_source_with_one_core,
+     "pauses took turns at their source's only core"},
     {"BypassRaces", race_for_a_stalled_servers_pages, "pauses raced for a stalled server's pages"},
     {"LostHostOfAMove", end_the_move_of_a_lost_host, "the move of a lost host ended in time"},
     {"RebootedSource", reboot_a_source, "a domain that went down in its move was named"},

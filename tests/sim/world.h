@@ -30,7 +30,9 @@ struct Machine {
   Time out_until;                          // it was last off, or out of reach, until then
   int side = 0;                            // of a partition; 0 is with the store
   bool hung = false;  // no work in a pool begins, as if its disk and its guests did not answer
-  Duration computing_takes{};   // each piece of it, besides the usual
+  Duration computing_takes{};  // each piece of it, besides the usual
+  bool has_one_core = false;   // so those pieces wait for each other
+  Time core_is_busy_until;
   bool refuses_guests = false;  // no guest's devices can be loaded there
   bool mute = false;            // what it sends is lost
   proto::Slowness slowness = proto::NOT_SLOW;

@@ -56,8 +56,12 @@ Task<> Pool::execute(std::function<void()> work, Priority priority) {
   const bool is_vault = this == &vault::disk_threads();
   const auto resource = is_vault || this == &blocking() ? proto::SLOW_DISK : proto::SLOW_CORES;
   co_await sleep(world().delay(world().current->machine.slowness == resource ? 3ms : 100us, 100ms));
-  const sim::Machine& machine = world().current->machine;
-  if (this == &compute() && machine.computing_takes > 0s) co_await sleep(machine.computing_takes);
+  sim::Machine& machine = world().current->machine;
+  if (this == &compute() && machine.computing_takes > 0s) {
+    const Time begins = machine.has_one_core ? std::max(now(), machine.core_is_busy_until) : now();
+    machine.core_is_busy_until = begins + machine.computing_takes;
+    co_await sleep(machine.core_is_busy_until - now());
+  }
   while (machine.hung || (is_vault && machine.disk_fault == machine.kHangs)) co_await sleep(1s);
   work();
   co_await sleep(world().delay(100us, 100ms));

@@ -15,6 +15,7 @@ class FakeGauge : public rack::Gauge {
   double work_done() const override { return steps_; }
   double ample_speed() const override { return 1e9; }
   Task<Duration> delay(Hosts) override { co_return step_time(); }
+  bool was_saturated() override { return machine_.has_one_core; }
   double probe_size() const override { return 8; }
   Task<Step> prepare_load(proto::RackView::Host) override {
     co_return [this]() -> Task<> {

@@ -72,3 +72,4 @@
 - The source's check no longer misses a write beside a free cluster of a qcow2 image. `gangway vm settle` gives a transient domain to the host that has its local disks.
 - If a snapshot is merged during a drain, the drain's own copy of the backing file no longer makes the destination refuse the domain.
 - A command that waits for a move, such as `virsh managedsave`, finds the guest running if the source's `gangwayd` dies in the pause.
+- The count of resends includes an off-rack replica's pages that only their sender knows of. On a source that lacks cores, a move whose rounds are slow gets that host to itself for up to 3 s.

@@ -70,3 +70,4 @@ The fullest second had 0.98 of the cap; the samples do not exclude 1.005. The gu
 | question | the smallest cluster that answers it |
 |---|---|
 | 3. Does the drain end safe through a holder's loss of power, the deaths of a leader and the coordinator, and a rack that is cut off? What is left of the tail, of closing and of the cancelled pauses? | the same. Smaller drains showed neither that tail nor those pauses |
+| 4. The same on the last source, with those faults and without. Does a source that has lost most of its cores still hold the drain up? | the same. Only these machines lose cores to a hypervisor |

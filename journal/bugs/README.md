@@ -760,6 +760,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pause begins on storage that reads but cannot flush](pause-begins-on-storage-that-cannot-flush.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
 - [A repeated roll loses its limit on slowdown](repeated-roll-loses-its-limit-on-slowdown.md)
+- [A source that lacks cores never calms down for a pause](starved-source-never-calms-down-for-a-pause.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
 - [Accepting one host erases every open move](accepting-one-host-erases-every-move.md)
 - [After a restore, `vm settle` refuses a transient domain, and advises itself](transient-domain-cannot-be-settled-after-a-restore.md)

@@ -71,3 +71,81 @@ The fullest second had 0.98 of the cap; the samples do not exclude 1.005. The gu
 |---|---|
 | 3. Does the drain end safe through a holder's loss of power, the deaths of a leader and the coordinator, and a rack that is cut off? What is left of the tail, of closing and of the cancelled pauses? | the same. Smaller drains showed neither that tail nor those pauses |
 | 4. The same on the last source, with those faults and without. Does a source that has lost most of its cores still hold the drain up? | the same. Only these machines lose cores to a hypervisor |
+
+## Where it goes now
+
+**`402616d3` empties both racks, with faults and without, and nine tenths of the sources within 1.25 times the floor.** One source with a thin link then sets the end.
+The last two columns share one set of machines, which lost fewer cores than the earlier sets, and had one far thinner link. So no two sets compare exactly. No machine was replaced, and these are all the runs.
+
+| | `02add74b` | `0a64f447`, with faults | `402616d3` | with faults |
+|---|---|---|---|---|
+| end, s | 127.2 | **cancelled at 216** | **138.5** | **147.4** |
+| over the floor of 72 s | 1.77 | | 1.93 | 2.05 |
+| domains left behind | 0 | 9 | 0 | 0 |
+| least time by a source's link: median, worst | 13, 47 | 19, 71 | 14, 104 | 14, 104 |
+| by a source's free cores: median, worst | 26, 51 | 25, 120 | 25, 58 | 25, 52 |
+| by a destination's: median, worst | 51, 73 | 48, 76 | 42, 53 | 42, 59 |
+| **Sources finished, s: half, 90%, last** | | | | |
+| plan; index, at the latest | 2.2; 4.0 | 1.5; 4.0 | 1.6; 3.3 | 1.0; 2.5 |
+| first move began to send | 4.6, 5.1, 6.0 | 4.5, 5.3, 6.3 | 3.7, 4.0, 4.8 | 2.9, 3.4, 3.9 |
+| cold pages sent | 91, 114, 119 | 90, 98, never | 84, 87, 135 | 85, 89, 144 |
+| paused | 92, 114, 119 | 91, 98, never | 84, 87, 138 | 85, 89, 145 |
+| empty | 92, 115, 120 | 92, 99, never | **85, 88**, 138 | **85, 90**, 146 |
+| the last source but one | 116 | 123 | 93 | 102 |
+| **Requests: median, 99%** | | | | |
+| pause, by the guests, ms | 120, 325 | 140, 357 | 98, 302 | 97, 277 |
+| pauses over 300 ms; the worst | 31; 438 | 45; 657 | 13; 396 | 11; 869 |
+| pauses cancelled; moves aborted for that | 4.5%; 12 | 3.0%; 17 | **0.5%; 0** | **0.7%; 4** |
+| a move, s | 12.1, 34 | 12.5, 50 | 10.6, 31 | 11.1, 42 |
+| `vm list`, ms | 163, 939 | 89, 746 | 86, 259 | 96, 318 |
+| the report, ms | 438, 1,545 | 327, 1,478 | 310, 840 | 320, 1,690 |
+| **Cores up to the 90%, %: sources, destinations** | | | | |
+| computing: gangwayd, QEMU, libvirt | 16, 23 | 16, 24 | 20, 27 | 19, 27 |
+| network and kernel | 3, 10 | 3, 12 | 4, 13 | 4, 14 |
+| waiting for a disk | 0, 0.5 | 0.1, 0.4 | 0, 0.4 | 0.1, 0.4 |
+| guests and the harness | 9, 9 | 11, 8 | 12, 8 | 11, 8 |
+| stolen | 10, 13 | 15, 14 | 8, 7 | 7, 7 |
+| idle | 62, 45 | 55, 41 | 57, 45 | 59, 45 |
+| **A source's time up to then, %** | | | | |
+| sending; waiting for grants | 53; 22 | 77; 10 | 62; 29 | 64; 26 |
+| only starting, pausing or committing | 3 | 2 | 2 | 2 |
+| waiting to be given a move; done | 5; 18 | 4; 7 | 3; 4 | 2; 5 |
+| **Seconds over the floor** | | | | |
+| the start | 4.0 | 4.0 | 3.0 | 2.4 |
+| more bytes than the floor | 6.4 | 6.6 | 4.9 | 5.5 |
+| the uplinks' gaps in the middle | 7.6 | 10.2 | 5.2 | 6.1 |
+| the tail | 29.5 | over 123 | 52.8 | 59.2 |
+| closing | 7.8 | 3.1 | 0.8 | 2.4 |
+
+The plain run had no abort, and so no count of resends. Each change's gain by itself was measured on one machine: see [the scheduler](full-size-schedule.md), [the pause](bypass.md) and [the count and the loops](wide-racks.md).
+
+| the aim | |
+|---|---|
+| safe, with a clean audit, with faults and without | met |
+| 90% of sources within 1.3 times the floor | met: 1.22 and 1.24 |
+| the end within twice the floor | met without faults, and missed by 3.6 s with them |
+| under 1% of pauses cancelled | met on these machines. The worse set had 3.0%, before the last change to pauses |
+| faults add at most 15% | met: 6% to the end, and 2% to the 90% |
+
+### The faults
+
+| at, s | fault | effect at `402616d3` |
+|---|---|---|
+| 15 | a destination that had pulled 480,000 pages is cut off, and loses power for 15 s | One move aborted. Its moved domain booted again, and was reported |
+| 36 | a source rack's leader is killed | Its own two moves aborted. That uplink lost under 2 s |
+| 48 | the coordinator and its etcd are killed | Another was elected in 0.7 s, and the uplinks stayed full. One cancelled pause took 869 ms just then |
+| 58 | a destination rack is cut off for 10 s | Its moves waited, and none aborted. The other racks took up the bandwidth |
+
+That destination was chosen beforehand, and was not the holder of most pages. The drain reported 85,901 resent pages, and said that its count may be too low for three racks.
+In all four runs the lab's audit passed, and neither `judge` nor the independent checker objected. The fullest second had 0.98 of the cap; the samples do not exclude 1.01.
+No hash of all RAM was taken in the pauses, and 127 of 128 pages were not followed.
+
+### What stands in the way
+
+- **One weak source.** In the last two runs its link carried 77 MB/s, so its 8 GB needed 104 s. It also lost 2.6 of its 8 cores. It took 1.33 and 1.40 times that limit, and was alone for the last 45 s.
+  Its bytes cannot leave by another way. But its moves kept only about 65 MB/s in all, and opened in bursts: none between 45 and 76 s. A scheduler that knew a host's link might win back up to 30 s.
+- **A source with two real cores** held up the run of `0a64f447`. Its guests took 1.3 of those, and 16 of its first 20 pauses were late. A move on such a host now gets it to itself for its last rounds.
+  That happened 36 times in the last two runs, but neither had so starved a host. **So only the simulator shows that this case is cured.**
+- **Up to the 90%, the cap is the limit.** The uplinks are 95% full. What is left there is 3 s of start, 5 s of bytes that the floor omits, 5 s [from grants to their delivery](wide-racks.md#where-6-of-the-cap-goes), and 3 s of last moves.
+
+The machines cost 714 core-hours: about 220 for each set with one drain, and 90 for a second drain.

@@ -10,6 +10,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `02add74b` | 3,351 | 0 | 22 |
 | `02add74b`, on the machine that gates `main` | all | 0 | 24 |
 | `91050ccc` | 3,423 | 2 | 23 |
+| `402616d3` | 3,430 | 0 | 21 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|
@@ -37,3 +38,5 @@ At `472eb47b` all C++ tests ran twice with every disturbance at strength 2: 2 of
 It waits for a line that the image's other mirror may write too, but no log shows that this was the cause.
 
 A review proposed raising a full rack's lowest cap to 8 Mbps, since pages got 48.8% of 7. They can now be granted 52%, and three runs of that test passed after 4 s of its 25. So the cap stays.
+
+At `315adf16`, 4,000 new seeds of the default workload and 2,000 of `--administrators` had no objection.

@@ -149,3 +149,17 @@ No hash of all RAM was taken in the pauses, and 127 of 128 pages were not follow
 - **Up to the 90%, the cap is the limit.** The uplinks are 95% full. What is left there is 3 s of start, 5 s of bytes that the floor omits, 5 s [from grants to their delivery](wide-racks.md#where-6-of-the-cap-goes), and 3 s of last moves.
 
 The machines cost 714 core-hours: about 220 for each set with one drain, and 90 for a second drain.
+
+## What it cost smaller drains
+
+These alternated on one machine of 32 cores, with seeds 1 to 3. `315adf16` lacks only the last change to pauses. Each cell has the drain's seconds, and its median and worst pause in ms.
+In starred runs the hypervisor took 1.4 to 13 cores. All 31 audits passed, and only the run of 13.4 s had an abort.
+
+| drain | `02add74b` | `315adf16` | `virsh migrate` |
+|---|---|---|---|
+| `domains@2Gbps` | 46.0 (89, 182); 46.1 (85, 128); 46.2 (101, 161) | 45.9 (75, 107); 45.8 (72, 116); 48.4\* (221, 509) | 57.1 (179, 316) |
+| `domains@20Gbps` | 9.7 (117, 252); 13.4\* (147, 308); 9.4 (112, 330) | 9.3 (131, 195); 9.5 (136, 274); 9.5 (142, 187) | 16.9\* (129, 309); 9.3 (77, 154); 11.0\* (97, 167) |
+| `one-host@25Gbps` | 10.0 (119, 205); 10.3 (106, 214); 10.8 (105, 243) | 10.9\* (103, 216); 10.0 (104, 212); 10.2 (123, 225) | 28.2\* (324, 944); 11.0 (118, 292); 15.1\* (160, 343) |
+| `large-domain@20Gbps` | 6.7 (73); 6.6 (83); 7.3 (95) | 6.5 (72); 7.1 (89); 9.3\* (98) | not run |
+
+No drain got slower beyond its spread. **The median pause of `domains@20Gbps` rose by about 20 ms, and we have not found why.** That of `domains@2Gbps` fell by about 15.

@@ -11,6 +11,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `02add74b`, on the machine that gates `main` | all | 0 | 24 |
 | `91050ccc` | 3,423 | 2 | 23 |
 | `402616d3` | 3,430 | 0 | 21 |
+| `81d32aa7` | 3,430 | 0 | 22 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|

@@ -45,6 +45,14 @@ class Fleet(Hosts):
             folder.mkdir()
             os.chown(folder, os.stat("/var/lib/swtpm-localca").st_uid, 0)
 
+    @classmethod
+    def of(cls, lab):
+        """For a lab that is up already."""
+        fleet = cls.__new__(cls)
+        Hosts.__init__(fleet, lab)
+        fleet.lab = lab
+        return fleet
+
     def start(self, host, name, more="", devices="", autostart=False):
         domain = self.connection(host).defineXML(xml(name, more, devices))
         domain.setAutostart(autostart)

@@ -1,9 +1,12 @@
 """Commands that libvirt loses near a handover. test_virsh_migrate.py has them without Gangway."""
 
+import threading
+
 import pytest
 from domains import Fleet
 from harness import needs_root, wait_for
 from last_rounds import Guest, in_last_rounds, patient_fleet
+from libvirt_relay import GET_AUTOSTART, relay_calls
 from test_domain_arrivals import SOURCE, handed_over, start
 from test_virsh_migrate import restart_libvirtd
 from virt import Copy, has_no_job, holders, move_files
@@ -44,6 +47,30 @@ def test_an_event_tells_what_may_have_reached_only_the_spare_copy(lab, meanwhile
     ):
         assert fleet.log(SOURCE).count(words) == is_due
         wait_for(lambda: len(told(lab, words)) == is_due)
+
+
+def test_an_event_tells_of_a_destroy_just_after_libvirt_has_called_the_copy_paused(lab):
+    fleet = Fleet(lab)
+    reached, destroyed = threading.Event(), threading.Event()
+
+    def hold_end_of_look(procedure, message):
+        if procedure == GET_AUTOSTART and "moved to" in fleet.log(SOURCE):
+            reached.set()
+            destroyed.wait()
+        return message
+
+    relay_calls(lab, fleet, SOURCE, hold_end_of_look)
+    domain = start(lab, fleet, "web")
+    drain, _, destination = handed_over(lab, "web")
+    wait_for(reached.is_set)
+    domain.destroy()
+    destroyed.set()
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.wait_until_at_rest("web", RUNNING) == destination
+    wait_for(lambda: "it has left this host" in fleet.log(SOURCE))
+    assert fleet.log(SOURCE).count("has not stopped the guest") == 1
+    wait_for(lambda: told(lab, "has not stopped the guest"))
 
 
 @pytest.mark.parametrize("libvirtd", ["stays", "restarts"])

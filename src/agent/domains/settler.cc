@@ -54,10 +54,10 @@ Task<> Settler::gather_facts() {
 
   const auto unadopted = co_await try_await(parts_.guests.adopt_rest(domain_.uuid()));
   instance_ = parts_.guests.domain(domain_.uuid());
-  if (instance_ && !instance_->vmm().is_alive() && instance_->vmm().is_held())
-    co_await tidy_dead_copy();
+  if (has_dead_copy()) co_await tidy_dead_copy();
   const DomainHost::State state = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.state_of(domain_, directory_); });
+  if (has_dead_copy()) co_return co_await gather_facts();  // it has ended during that call
   // A source needs its instance only while it holds it.
   if (unadopted && (!facts_.is_source || state.is_held)) throw Error(*unadopted);
   using enum DomainHost::Motion;
@@ -125,6 +125,10 @@ Task<> Settler::define_again() {
   parts_.notices.add(name_, "redefined",
                      "somebody undefined it here before its move was committed, which needs a "
                      "definition. If it is to have none, `virsh undefine` it again");
+}
+
+bool Settler::has_dead_copy() const {
+  return instance_ && !instance_->vmm().is_alive() && instance_->vmm().is_held();
 }
 
 // For a held copy that has ended. destroy() keeps libvirt from taking the guest's disks.
@@ -297,6 +301,7 @@ Task<> Settler::end_spare_copy() {
   std::string kept;  // if this fails, the next step undefines it
   const auto keep = [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); };
   co_await try_await(parts_.libvirt.run(keep), kept);
+  if (has_dead_copy()) co_return co_await tidy_dead_copy();  // its check may have taken hours
   instance_->vmm().set_undefines(!kept.empty());
   spdlog::debug("ending its copy: guest={}", name_);
   co_await parts_.guests.destroy(instance_);

@@ -40,6 +40,7 @@ class Settler {
   using Report = proto::ChangeGuest::Report;
 
   Task<> gather_facts();
+  bool has_dead_copy() const;
   Task<> tidy_dead_copy();
   Task<> take(MoveStep step);
   Task<> resume();

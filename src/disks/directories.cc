@@ -118,15 +118,21 @@ const Path* Directories::top_of(const Path& path) const {
 }
 
 std::pair<File, bool> Directories::descend(const Path& path,
-                                           const proto::FileOwner* of_new_directories) const {
+                                           const proto::FileFacts* of_new_directories) const {
   const Path* top = top_of(path);
   if (top == nullptr)
     throw Error(Error::kDenied, "{:.200} is not in guests.disk_directories", path.string());
   Path at = *top;
   File directory = File::open(on_host(at), kAsDirectory);
-  for (const Path& part : path.lexically_relative(*top).parent_path()) {
+  const Path below = path.lexically_relative(*top).parent_path();
+  int levels = static_cast<int>(std::distance(below.begin(), below.end()));
+  if (of_new_directories != nullptr && of_new_directories->directories_size() < levels)
+    throw Error(Error::kDenied, "the owners of the directories of {:.200} are unknown",
+                path.string());
+  for (const Path& part : below) {
     at /= part;
-    if (of_new_directories != nullptr) make_directory(directory, part, *of_new_directories);
+    if (of_new_directories != nullptr)
+      make_directory(directory, part, of_new_directories->directories(--levels));
     const int next = ::openat(directory.descriptor(), part.c_str(), kAsDirectory | O_NOFOLLOW);
     if (next < 0 && errno == ENOENT) return {std::move(directory), false};
     if (next < 0 && (errno == ELOOP || errno == ENOTDIR))
@@ -143,7 +149,7 @@ std::optional<Place> Directories::find(const Path& path) const {
   return Place{std::make_shared<File>(std::move(directory)), path};
 }
 
-Place Directories::make(const Path& path, const proto::FileOwner& of_new_directories) const {
+Place Directories::make(const Path& path, const proto::FileFacts& of_new_directories) const {
   auto [directory, is_own] = descend(path, &of_new_directories);
   if (!is_own) throw Error(Error::kFailed, "the directory of {:.200} has gone", path.string());
   return {std::make_shared<File>(std::move(directory)), path};

@@ -11,7 +11,7 @@
 #include "base/file.h"
 
 namespace gangway::proto {
-class FileOwner;
+class FileFacts;
 }
 
 namespace gangway::disks {
@@ -50,14 +50,14 @@ class Directories {
 
   // These block, and throw Error::kDenied for a path that is outside, or leads through a link.
   std::optional<Place> find(const Path& path) const;  // nothing if its directory is missing
-  Place make(const Path& path, const proto::FileOwner& of_new_directories) const;
+  Place make(const Path& path, const proto::FileFacts& of_new_directories) const;
   File nearest_directory(const Path& path) const;  // the one that has it, or would have its own
   std::vector<Place> own_files(std::string_view extension) const;  // regular ones, at any depth
 
  private:
   const Path* top_of(const Path& path) const;
   // Returns the last directory that it has opened, and whether that is the path's own.
-  std::pair<File, bool> descend(const Path& path, const proto::FileOwner* of_new_directories) const;
+  std::pair<File, bool> descend(const Path& path, const proto::FileFacts* of_new_directories) const;
 
   std::vector<Path> paths_;
   Path root_ = "/";

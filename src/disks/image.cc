@@ -134,7 +134,13 @@ Original::Original(const Place& place) : Image(require_regular_file(place), plac
   facts_.set_allocated_bytes(status.st_blocks * kBlockBytes);
   facts_.set_modified_ns(modified_ns(status));
   *facts_.mutable_owner() = owner_in(status);
-  *facts_.mutable_directory() = owner_in(status_of(*place.directory, path_));
+  Path up = ".";
+  for (Path at = path_.parent_path(); at.has_relative_path(); at = at.parent_path(), up /= "..") {
+    struct stat directory{};
+    if (::fstatat(place.directory->descriptor(), up.c_str(), &directory, 0) != 0)
+      throw system_error("looking at " + at.string());
+    *facts_.add_directories() = owner_in(directory);
+  }
 }
 
 void Original::require_unchanged(const Place& place) const {

@@ -24,8 +24,9 @@ class LeavingDisks {
   // When the hypervisor has given them up. Once it returns, the destination has them whole and
   // synced, and they have lost their names here.
   virtual Task<> send_last_round(Time deadline) = 0;
-  // After the handover. It reads them all, and returns how many pages differ from what was sent.
-  virtual Task<uint64_t> check() = 0;
+  // After the handover. It reads them all, and returns how many pages differ from what was sent,
+  // or nothing if that is unknown.
+  virtual Task<std::optional<uint64_t>> check() = 0;
 };
 
 class ArrivingDisks {

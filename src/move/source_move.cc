@@ -148,14 +148,14 @@ Task<RunDecision> SourceMove::report_abort() {
 // If any page differs from what was sent, the pause's evidence was wrong.
 Task<> SourceMove::check_instance() {
   const auto found = co_await opened_->verifier.check_all();
-  if (found) check_ = MoveRecord::CHECKED;
   const size_t differing = found ? found->size() : 0;
   if (differing > 0) {
     spdlog::error("a broken promise: {} pages had changed unseen by its pause: guest={}", differing,
                   guest_->name());
   }
-  const uint64_t on_disks = disks != nullptr ? co_await disks->check() : 0;
-  stats_.mutable_pause()->set_pages_wrongly_unread(differing + on_disks);
+  const std::optional<uint64_t> on_disks = disks != nullptr ? co_await disks->check() : 0;
+  if (found && (on_disks || differing > 0)) check_ = MoveRecord::CHECKED;
+  stats_.mutable_pause()->set_pages_wrongly_unread(differing + on_disks.value_or(0));
   advance(phase_, Phase::kHandedOver, Phase::kChecked);
 }
 

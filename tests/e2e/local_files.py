@@ -13,7 +13,7 @@ from domains import Fleet, disk, xml
 from gangway_lab import arrivals, linux
 from harness import wait_for
 from libvirt_relay import relay_calls
-from virt import move_files
+from virt import libvirtd_of, move_files
 
 SOURCE, DESTINATION, THIRD = "r01-h01", "r02-h01", "r02-h02"
 IMAGES, MIB = Path("/var/lib/libvirt/images"), 1 << 20
@@ -48,6 +48,13 @@ class LocalFleet(Fleet):
 
     def tool(self, host, *command):
         return linux.tool(self.lab.layout.host(host).enter, *command)
+
+    def bind(self, host, folder, point):
+        """As a line of its fstab. Each of its programs has a mount namespace of its own."""
+        enter, mount = self.lab.layout.host(host).enter, f"mount -n --bind {folder} {point}"
+        enter.write_text(enter.read_text().replace('exec "$@"', f'{mount}\nexec "$@"'))
+        for pid in libvirtd_of(self.lab, host), self.lab.hosts()[host]["pid"]:
+            subprocess.run(["nsenter", "-m", "-t", str(pid), *mount.split()], check=True)
 
     def raw(self, name, size=MIB, data=((0, MIB),), host=SOURCE, seed=None):
         """`data` are pairs of an offset and a length. The rest is holes."""

@@ -19,7 +19,7 @@ Task<> ArrivingDisks::before_start() {
     const Path path = domain_.local_files(disk->index()).path();
     co_await parts_.on_disk([&] {
       const disks::Copy& copy = disk->copy();
-      custody_.mark_torn(parts_.directories.make(path, copy.facts().directory()), copy.file());
+      custody_.mark_torn(parts_.directories.make(path, copy.facts()), copy.file());
     });
   }
   co_await files_->hide_disks();

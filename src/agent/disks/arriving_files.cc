@@ -233,7 +233,7 @@ Task<FileOpened> ArrivingFiles::close(proto::CloseFile /*request*/) {
   } else {
     add(copy->written(), of_read_files_);
     const bool is_placed = co_await copy->name_as(
-        [&] { return parts_.directories.make(path_, copy->copy().facts().directory()); });
+        [&] { return parts_.directories.make(path_, copy->copy().facts()); });
     const struct stat status = co_await parts_.on_disk([&] { return copy->copy().status(); });
     // A manager may use any base that it finds, before it defines a domain on it.
     if (is_placed && domain_.manager().empty())
@@ -305,7 +305,7 @@ Task<> ArrivingFiles::hide_disks() {
     const std::string name = disks::hidden_name(record_.move().id(), domain_, disk->index());
     const auto hidden = [&] {
       const disks::Copy& copy = disk->copy();
-      return parts_.directories.make(copy.path(), copy.facts().directory()).beside(name);
+      return parts_.directories.make(copy.path(), copy.facts()).beside(name);
     };
     if (!co_await disk->name_as(hidden)) throw Error(Error::kConflict, "{} is in the way", name);
   }

@@ -137,7 +137,7 @@ Task<> RunningDisks::send_last_round(Time deadline) {
   if (!is_in_time) throw Error(Error::kFailed, "the last round of its local disks was late");
 }
 
-Task<uint64_t> RunningDisks::check() {
+Task<std::optional<uint64_t>> RunningDisks::check() {
   hold_.reset();
   std::vector<LeftDisks::Disk> left;
   left.reserve(disks_.size());
@@ -148,7 +148,7 @@ Task<uint64_t> RunningDisks::check() {
   }
   const std::optional<uint64_t> differing = co_await left_.check(std::move(left));
   is_checked_ = true;
-  co_return differing.value_or(0);
+  co_return differing;
 }
 
 Task<> RunningDisks::end() {

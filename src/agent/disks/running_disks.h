@@ -26,7 +26,7 @@ class RunningDisks final : public move::LeavingDisks {
   void set_paused(bool is_paused) override;
   Task<> send_in_pause() override;
   Task<> send_last_round(Time deadline) override;
-  Task<uint64_t> check() override;
+  Task<std::optional<uint64_t>> check() override;
 
  private:
   enum class Phase { kRunning, kPaused, kLastRound, kEnded };

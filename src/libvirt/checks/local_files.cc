@@ -42,7 +42,7 @@ std::vector<Image> images_of(virConnectPtr connection, pugi::xml_node running, p
       return domain != running || directories.contain(path) ? path : Path();
     };
     for (const pugi::xml_node disk : domain.child("devices").children("disk")) {
-      const Path top = path_of_layer(connection, disk);
+      const Path top = plain_name(path_of_layer(connection, disk));
       if (disk.select_node(kIsOptional) && disk.child("readonly")) continue;
       if (domain == next && open.contains(top)) continue;
       if (domain == running) open.insert(top);
@@ -87,12 +87,21 @@ struct OtherUsers {
   std::optional<Error> failure{};  // if that may pass
 };
 
+// For paths without links. A bind mount gives a file a second such path, also before it exists.
+bool is_same_place(const Path& one, const Path& other) {
+  if (one == other) return true;
+  const auto id = file_id(one), other_id = file_id(other);
+  if (id || other_id) return id == other_id;
+  return one.filename() == other.filename() &&
+         is_same_place(one.parent_path(), other.parent_path());
+}
+
 // Whether `other` is a name for `real`, which has no links. A mount that fails has not that file.
 bool leads_to(const Path& other, const Path& real) {
   if (!other.is_absolute()) return false;
   std::error_code error;
   if (const Path found = std::filesystem::weakly_canonical(other, error); !error)
-    return found == real;
+    return is_same_place(found, real);
   const Mounts mounts;
   if (mounts.point_above(resolve_guarded(other)) == mounts.point_above(real))
     require_absent(error.value(), other);
@@ -211,7 +220,7 @@ void replace_needs(const proto::LibvirtDomain::LocalFile& file, proto::LibvirtDo
     words >> kind;
     if (kind == "storage" || kind == "copy" || kind == "content") words >> first;
     std::getline(words.ignore(), rest, '\0');
-    const Path named = Path(rest).lexically_normal();
+    const Path named = (Path(rest) / "").lexically_normal().parent_path();
     const bool is_of_file = named == path && (!first.empty() || kind == "read" || kind == "write");
     if (is_of_file && kind == "content")
       needs.push_back(fmt::format("optional {} {}", first, rest));

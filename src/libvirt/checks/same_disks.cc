@@ -11,6 +11,7 @@
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/layers.h"
 #include "libvirt/storage/tpm.h"
 #include "libvirt/storage/variables_file.h"
 
@@ -262,7 +263,8 @@ DestinationDisks::DestinationDisks(std::string uri, std::string uuid, guest::Pro
       if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
     }
     if (is_offered && is_same_file(*theirs, own)) continue;
-    if (is_offered && own.facts.written() && has(allowed, kBrought + own.path.string())) {
+    if (is_offered && own.facts.written() &&
+        has(allowed, kBrought + plain_name(own.path).string())) {
       reach_by_descriptor(xml_, own);
       continue;
     }

@@ -45,6 +45,12 @@ json order_for_disk(const std::string& uri, const std::string& uuid, std::string
       });
 }
 
+// QEMU has a file's name as its domain's XML spells it, perhaps with "//" or "..".
+bool is_name_of(const Path& spelled, const Path& plain) {
+  return spelled == plain ||
+         (spelled.lexically_normal() == plain && std::filesystem::equivalent(spelled, plain));
+}
+
 }  // namespace
 
 // Newer releases of libvirt put no node above the file of a raw disk.
@@ -59,8 +65,8 @@ std::optional<WrittenDisk> find_written_disk(const std::string& uri, const std::
     if (file.starts_with("json:"))
       file = json::parse(file.substr(5)).value(json::json_pointer("/file/filename"), "");
     const std::string driver = node.value("drv", "");
-    if (file != path.native() || node.value("ro", true) || driver == "copy-on-read" ||
-        driver == "throttle") {
+    if (node.value("ro", true) || driver == "copy-on-read" || driver == "throttle" ||
+        !is_name_of(file, path)) {
       continue;
     }
     if (!top.is_null() && top["drv"] != "file" && driver != "file")

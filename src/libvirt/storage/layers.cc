@@ -1,5 +1,7 @@
 #include "libvirt/storage/layers.h"
 
+#include <algorithm>
+
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
 
@@ -12,14 +14,19 @@ Layer backing_of(const Layer& image, const Qcow2Header& header) {
   if (name.find(':') < name.find('/'))
     throw Error(Error::kInvalid, "{:.200} has a backing image that is no file",
                 image.path.string());
-  const Path written = image.path.parent_path() / name, plain = written.lexically_normal();
-  const auto id = file_id(written);  // ".." leads elsewhere after a link
-  return {.path = !id || id == file_id(plain) ? plain : written,
+  return {.path = plain_name(image.path.parent_path() / name),
           .format = header.backing_format,
           .is_named_by_header = true};
 }
 
 }  // namespace
+
+Path plain_name(const Path& written) {
+  const Path plain = written.lexically_normal();
+  if (std::ranges::count(written, "..") == 0) return plain;
+  const auto id = file_id(written);
+  return !id || id == file_id(plain) ? plain : written;
+}
 
 std::vector<Layer> layers_of(virConnectPtr connection, pugi::xml_node disk,
                              const std::function<Path(const Path&)>& content_of) {
@@ -37,7 +44,7 @@ std::vector<Layer> layers_of(virConnectPtr connection, pugi::xml_node disk,
   for (pugi::xml_node node = disk; node.child("source"); node = node.child("backingStore")) {
     const Path path = path_of_layer(connection, node);
     if (!path.is_absolute()) continue;
-    add({.path = path,
+    add({.path = plain_name(path),
          .format = node.select_node("(driver|format)/@type").attribute().as_string("raw"),
          .is_file = node.attribute("type").as_string("file") == std::string_view("file")});
     if (node.child("backingStore")) continue;

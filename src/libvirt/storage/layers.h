@@ -11,12 +11,16 @@
 namespace gangway::libvirt {
 
 struct Layer {
-  Path path;
+  Path path;            // its plain_name()
   std::string format;   // empty if an image does not say that of its backing file
   bool is_file = true;  // and is named by its path: not a block device, or a pool's volume
   bool is_named_by_header = false;
   std::optional<Qcow2Header> header{};  // if it is read, and is an ordinary one
 };
+
+// Without "//", "." and "..", unless that leads to another file, as ".." does after a link. It
+// blocks.
+Path plain_name(const Path& written);
 
 // From the top down, without those on the network. `content_of` says where to read a header; if it
 // gives an empty path, none is read. It blocks, and is for the work of a Connection's call.

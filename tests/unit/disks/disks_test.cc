@@ -81,10 +81,26 @@ TEST_F(Disks, NoPathLeadsOutOfTheDirectories) {
         << path;
   }
   fs::create_directory_symlink("..", scratch_ / "images/link");
-  EXPECT_THAT([&] { directories_.make("/images/link/a/b", {}); }, Fails(Error::kDenied, "link"));
+  proto::FileFacts facts;
+  facts.add_directories();
+  EXPECT_THAT([&] { directories_.make("/images/link/a/b", facts); },
+              Fails(Error::kDenied, "owners"));
+  facts.add_directories();
+  EXPECT_THAT([&] { directories_.make("/images/link/a/b", facts); }, Fails(Error::kDenied, "link"));
   EXPECT_FALSE(exists(scratch_ / "a"));
   for (const char* path : {"/", "images", "", "/a/.."})
     EXPECT_THAT([&] { Directories({path}); }, Fails(Error::kInvalid, "absolute path")) << path;
+}
+
+TEST_F(Disks, EachNewDirectoryHasTheModeOfItsOwnOriginal) {
+  fs::create_directories(scratch_ / "images/acme/web");
+  fs::permissions(scratch_ / "images/acme", fs::perms{0700});
+  fs::permissions(scratch_ / "images/acme/web", fs::perms{0755});
+  const proto::FileFacts facts = sparse("acme/web/disk", kMiB, {}).facts();
+  fs::remove_all(scratch_ / "images/acme");
+  directories_.make("/images/acme/web/disk", facts);
+  EXPECT_EQ(fs::status(scratch_ / "images/acme").permissions(), fs::perms{0700});
+  EXPECT_EQ(fs::status(scratch_ / "images/acme/web").permissions(), fs::perms{0755});
 }
 
 TEST_F(Disks, ACopyHasTheContentAndNoBlockOfZerosWhateverItsHintHeld) {

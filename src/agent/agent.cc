@@ -109,7 +109,8 @@ Agent::Agent(net::Network& network, Settings settings)
 std::unique_ptr<Domains> Agent::open_domains() {
   if (!settings_.libvirt) return nullptr;
   settings_.libvirt->undo_forgotten(settings_.run_dir);
-  return std::make_unique<Domains>(*settings_.libvirt, settings_.hooks, fenced_ledger_, guests_);
+  return std::make_unique<Domains>(*settings_.libvirt, settings_.hooks, fenced_ledger_, guests_,
+                                   member_.network(), settings_.data_dir);
 }
 
 void Agent::route(net::Router& router) {
@@ -148,6 +149,11 @@ void Agent::route(net::Router& router) {
     co_return own;
   });
   if (!domains_) {
+    router.on<proto::AskPeer>(Allow::kHosts, [this](auto&, Call&) -> Task<proto::PeerAnswer> {
+      const proto::LibvirtAnswer own = list_unmanaged_domains(settings_.unmanaged_libvirt);
+      if (own.has_inventory() && own.inventory().domains().empty()) co_return proto::PeerAnswer();
+      throw Error(Error::kUnknown, "it may run domains, but has no `libvirt_uri`");
+    });
     router.on<proto::AskLibvirtOnHost>(
         Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::LibvirtAnswer> {
           member_.require_leader(call);

@@ -11,6 +11,7 @@
 #include "daemon/roles.h"
 #include "dedup/holder_process.h"
 #include "guest/memory.h"
+#include "libvirt/host/autostart_check.h"
 #include "libvirt/host/host.h"
 #include "libvirt/host/start_hook.h"
 #include "libvirt/migration/left_pause.h"
@@ -114,6 +115,7 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
 
 void stand_in_if_asked(std::span<char*> words) {
   libvirt::end_left_pause_if_asked(words);
+  libvirt::answer_hook_if_asked(words);
   dedup::hold_cache_if_asked(words);
 }
 

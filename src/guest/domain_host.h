@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -56,7 +57,8 @@ class DomainHost {
   struct Description {
     proto::GuestDefinition definition;  // without a name or a digest
     proto::SavedDomain saved;
-    Stamp stamp;  // from just before
+    Stamp stamp;                    // from just before
+    proto::BootDisks boot_disks{};  // if it has autostart
   };
   // Nothing if the domain is kShutOff or kArriving. Its XML is not read then.
   virtual std::optional<Description> describe(const std::string& uuid) = 0;
@@ -215,12 +217,6 @@ class DomainHost {
   // daemon, but not the boot. An empty reason lifts it. Neither call asks libvirtd.
   virtual void ban_starts(const std::string& /*reason*/) {}
   virtual bool bans_starts() { return false; }
-  // After a boot, the hook holds libvirt's autostarts for a while. These three ask no libvirtd. The
-  // first gives the names of the domains that have autostart, no process and no move file. The last
-  // lets all but those UUIDs start, and returns false if it is too late for that.
-  virtual std::vector<proto::LibvirtDomain> idle_autostarts() { return {}; }
-  virtual bool holds_autostarts() { return false; }
-  virtual bool release_autostarts(const std::vector<std::string>& /*barred*/) { return false; }
   // libvirt shows a parked autostart as on, and lets it be switched off. But a host that boots
   // without the hook does not act on it. Both are synced. The first asks no libvirtd.
   virtual void park_autostart(const proto::LibvirtDomain& domain) = 0;
@@ -229,6 +225,33 @@ class DomainHost {
   // Call it once, before any instance is adopted. It undoes what moves have done to this host, if
   // `run_dir` has lost its notes of that. It does not ask libvirtd, and waits only briefly.
   virtual void undo_forgotten(const Path& /*run_dir*/) {}
+
+  // ---- Autostarts: see libvirt/host/autostart_check.h. None of these calls asks libvirtd.
+
+  // After a boot the hook holds them, and then refuses some until libvirt has tried them all.
+  enum class Autostarts { kHeld, kBeingRefused, kDecided };
+  virtual Autostarts autostarts() { return Autostarts::kDecided; }
+  struct Autostart {
+    std::string uuid;
+    std::string name;
+    proto::BootDisks disks;
+  };
+  // The domains that have autostart, no process and no move file.
+  virtual std::vector<Autostart> idle_autostarts() { return {}; }
+  // Lets all but those UUIDs start. Returns false if it is too late for that.
+  enum class Refusal { kWaits, kStays };
+  virtual bool release_autostarts(const std::map<std::string, Refusal>&) { return false; }
+  // Those that the hook has refused with kWaits. A wait outlasts the daemon, but not the boot. It
+  // ends with any start of the domain, with its autostart or its definition, and with end_wait().
+  virtual std::vector<Autostart> waiting_autostarts() { return {}; }
+  virtual void end_wait(const std::string& /*uuid*/) {}
+  // Whether the definition writes to disks, and no other host could write to one at the same time.
+  virtual bool has_exclusive_disks(const std::string& /*name*/) { return false; }
+  // Every domain of which this host has a definition, a process or a move file, by its UUID. The
+  // value says whether it has a process.
+  virtual std::map<std::string, bool> domains_in_files() {
+    throw Error(Error::kUnknown, "this host cannot tell");
+  }
 
   // ---- For `gangway doctor`
 

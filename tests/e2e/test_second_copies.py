@@ -1,18 +1,73 @@
 """No autostart begins a second copy of a domain that runs on another host."""
 
 import json
+import os
+import stat
 import subprocess
 
 import libvirt
 import pytest
-from domains import Fleet
-from gangway_lab import processes
+from domains import Fleet, disk, xml
+from gangway_lab import linux, processes
 from harness import BIN, needs_root, wait_for
 from virt import Copy, libvirtd_of
 
 pytestmark = [needs_root, pytest.mark.long]
 
-LOST, OTHER = "r01-h01", "r02-h01"
+LOST, OTHER, THIRD = "r01-h01", "r02-h01", "r02-h02"
+CONTROL_HOSTS = "control-1", "control-2", "control-3"
+STAYED_DOWN = Copy("shut off", True, True)
+
+
+@pytest.fixture
+def lun(lab):
+    """Makes disks for which each host has its own node. As on a SAN, none sees another's locks."""
+    devices = []
+
+    def make(fleet, name):
+        file = lab.layout.guests / name
+        file.write_bytes(bytes(1 << 20))
+        devices.append(linux.tool("losetup", "--find", "--show", file).strip())
+        for host in fleet.uris:
+            node = lab.layout.host(host).libvirt / "lib" / name
+            os.mknod(node, stat.S_IFBLK | 0o600, os.stat(devices[-1]).st_rdev)
+        return disk(f"/var/lib/{name}").replace("'file'", "'block'").replace("file=", "dev=")
+
+    yield make
+    for device in devices:
+        linux.tool("losetup", "--detach", device)
+
+
+def local_disk(lab, name):
+    (lab.layout.guests / name).write_bytes(bytes(1 << 20))
+    return disk(lab.layout.guests / name)
+
+
+def definition_of(domain):
+    return domain.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+
+
+def kill(lab, *hosts):
+    for host in hosts:
+        lab.command("strike", "kill", host)
+
+
+def wait_until_all_know_their_peers(fleet):
+    def knows(host):
+        file = fleet.lab.layout.host(host).data_dir / "peers"
+        return file.exists() and all(each.encode() in file.read_bytes() for each in fleet.uris)
+
+    wait_for(lambda: all(map(knows, fleet.uris)))
+    for host in fleet.uris:  # the daemon may have yet to sync the file's name
+        linux.tool("sync", fleet.lab.layout.host(host).data_dir)
+
+
+def wait_until_refused(lab, name, reason):
+    wait_for(lambda: any(f"here, since {reason}" in each["text"] for each in lab.events(name)))
+
+
+def wait_until_running(fleet, host, name):
+    wait_for(lambda: fleet.copy(host, name).state == "running")
 
 
 def test_a_dead_host_that_returns_autostarts_only_what_runs_nowhere_else(lab):
@@ -93,11 +148,9 @@ def test_a_restart_of_libvirtd_loses_no_autostart_that_is_being_held(lab):
     lab.command("undo", "kill-libvirtd")
     lab.command("undo", "kill")
     fleet.wait_for_libvirtd(LOST)
-    assert fleet.copy(LOST, "web").state == "running"
+    wait_until_running(fleet, LOST, "web")
 
 
-@pytest.mark.known_issue
-@pytest.mark.xfail(reason="a host that hears from no control host autostarts its domains")
 def test_a_dead_host_that_returns_out_of_reach_starts_no_second_copy(lab):
     fleet = Fleet(lab, hosts=(1, 1))
     definition = fleet.start(LOST, "web", autostart=True).XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
@@ -106,6 +159,102 @@ def test_a_dead_host_that_returns_out_of_reach_starts_no_second_copy(lab):
     fleet.connection(OTHER).defineXML(definition).create()
     for host in "control-1", "control-2", "control-3":
         lab.command("strike", "kill", host)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(LOST)
+    assert fleet.copy(LOST, "web").state == "shut off"
+
+
+def test_peers_let_a_domain_start_while_no_control_host_answers(lab, lun):
+    fleet = Fleet(lab, hosts=(1, 1))
+    web, _ = (fleet.start(LOST, n, devices=lun(fleet, n), autostart=True) for n in ("web", "db"))
+    definition = definition_of(web)
+    wait_until_all_know_their_peers(fleet)
+    kill(lab, *CONTROL_HOSTS)
+    fleet.cut_power(LOST, confirm=False)
+    fleet.connection(OTHER).defineXML(definition).create()
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(LOST)
+    wait_until_running(fleet, LOST, "db")
+    assert fleet.copy(LOST, "web") == STAYED_DOWN
+
+
+def test_without_any_daemon_only_domains_that_could_spoil_a_disk_wait(lab, lun):
+    fleet = Fleet(lab, hosts=(1, 1))
+    names = "away", "by-hand", "later", "unwanted"
+    domains = [fleet.start(LOST, n, devices=lun(fleet, n), autostart=True) for n in names]
+    fleet.start(LOST, "local", devices=local_disk(lab, "local"), autostart=True)
+    definition = definition_of(domains[0])
+    fleet.wait_until_listed(dict.fromkeys([*names, "local"], LOST))
+    fleet.cut_power(LOST)
+    fleet.connection(OTHER).defineXML(definition).create()
+    kill(lab, "everything")
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(LOST)
+    assert fleet.copy(LOST, "local").state == "running"
+    assert [fleet.copy(LOST, name) for name in names] == [STAYED_DOWN] * len(names)
+
+    fleet.domain(LOST, "by-hand").create()
+    fleet.domain(LOST, "by-hand").destroy()
+    fleet.domain(LOST, "unwanted").setAutostart(False)
+    lab.command("undo")
+    wait_until_running(fleet, LOST, "later")
+    wait_until_refused(lab, "away", "another host runs it")
+    notes = lab.layout.host(LOST).libvirt_run / "libvirt"
+    wait_for(
+        lambda: not any(
+            "waits" in n.read_text() for n in notes.glob("gangway.refused-*-????????????")
+        )
+    )
+    assert {fleet.copy(LOST, name).state for name in ("away", "by-hand", "unwanted")} == {
+        "shut off"
+    }
+
+
+def test_a_host_that_was_confirmed_off_waits_for_one_that_may_have_its_domain(lab, lun):
+    fleet = Fleet(lab)
+    web, _ = (fleet.start(LOST, n, devices=lun(fleet, n), autostart=True) for n in ("web", "db"))
+    definition = definition_of(web)
+    fleet.wait_until_listed({"web": LOST, "db": LOST})
+    fleet.cut_power(LOST, confirm=False)
+    lab.gangway("host", "confirm-off", LOST)
+    kill(lab, THIRD)
+    fleet.connection(THIRD).defineXML(definition).create()
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(LOST)
+    assert fleet.copy(LOST, "web") == STAYED_DOWN
+
+    lab.command("undo")
+    wait_until_running(fleet, LOST, "db")
+    wait_until_refused(lab, "web", "another host runs it")
+    assert fleet.copy(LOST, "web") == STAYED_DOWN
+
+
+def test_two_hosts_that_boot_together_do_not_both_autostart_a_domain(lab, lun):
+    fleet = Fleet(lab, hosts=(1, 1))
+    first = fleet.connection(LOST).defineXML(xml("web", devices=lun(fleet, "web")))
+    for domain in first, fleet.connection(OTHER).defineXML(definition_of(first)):
+        domain.setAutostart(True)
+    for host in LOST, OTHER:
+        linux.tool("sync", "--file-system", lab.layout.host(host).libvirt / "etc/qemu")
+        fleet.cut_power(host, confirm=False)
+    lab.command("undo")
+    for host in LOST, OTHER:
+        fleet.wait_for_libvirtd(host)
+    states = lambda: sorted(copy.state for copy in fleet.copies("web").values())
+    is_refused = lambda: any("since another host runs" in e["text"] for e in lab.events("web"))
+    wait_for(lambda: states() == ["running"] * 2 or is_refused())
+    assert states() == ["running", "shut off"]
+
+
+@pytest.mark.known_issue
+@pytest.mark.xfail(reason="it cannot tell this boot from one after which the domain must start")
+def test_a_host_without_its_daemon_starts_no_second_copy_of_a_domain_without_disks(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    definition = definition_of(fleet.start(LOST, "web", autostart=True))
+    fleet.wait_until_listed({"web": LOST})
+    fleet.cut_power(LOST)
+    fleet.connection(OTHER).defineXML(definition).create()
+    kill(lab, "everything")
     lab.command("undo", "power-loss")
     fleet.wait_for_libvirtd(LOST)
     assert fleet.copy(LOST, "web").state == "shut off"

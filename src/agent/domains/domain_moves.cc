@@ -70,7 +70,7 @@ Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order,
 
 Task<std::string> DomainMoves::fence_source(const proto::MoveOrder& order, const Leaving& leaving,
                                             InstanceId instance) {
-  const auto& [definition, saved, stamp] = leaving.found;
+  const auto& [definition, saved, stamp, boot_disks] = leaving.found;
   if (std::string reason = ledger::why_it_must_stay(definition); !reason.empty()) co_return reason;
   if (leaving.nova && leaving.nova->fault) throw Error(*leaving.nova->fault);
   // It may have a new disk, say, that the destination cannot reach.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/domains/autostarts.h"
 #include "agent/domains/domain_moves.h"
 #include "agent/domains/start_ban.h"
 #include "nova/settings.h"
@@ -12,9 +13,10 @@ namespace gangway::agent {
 class Domains {
  public:
   Domains(guest::DomainHost& host, HookSettings hooks, ledger::FencedLedgerClient& ledger,
-          LocalGuests& guests)
+          LocalGuests& guests, net::Network& network, const Path& data_dir)
       : parts_{ledger, guests, Libvirt(host), MoveFiles(host.moves_dir()),
-               MoveHooks(std::move(hooks))} {}
+               MoveHooks(std::move(hooks))},
+        peers_(network, ledger.unfenced(), libvirt_, data_dir / "peers") {}
 
   void add_nova(const nova::HostSettings& settings);  // before the next
   void route(rack::Member& member, const std::string& answer_key);
@@ -45,6 +47,8 @@ class Domains {
   Libvirt& libvirt_ = parts_.libvirt;
   DomainMoves moves_{parts_};
   StartBan start_ban_{libvirt_, parts_.ledger.unfenced()};
+  Peers peers_;
+  Autostarts autostarts_{libvirt_, parts_.ledger.unfenced(), parts_.notices, peers_};
   std::shared_ptr<NovaHost> nova_;
   std::map<std::string, Semaphore> labelling_;  // by UUID
 };

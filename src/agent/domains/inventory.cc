@@ -225,6 +225,7 @@ Task<std::optional<Inventory::Description>> Inventory::describe(std::string uuid
   if (const auto entry = entries_.find(uuid); entry != entries_.end()) {
     entry->second.definition = found ? std::optional(found->definition) : std::nullopt;
     if (found) entry->second.stamp = found->stamp;
+    if (found) entry->second.boot_disks = found->boot_disks;
     if (!found) entry->second.next_reading = Time::min();
   }
   co_return found;
@@ -279,6 +280,7 @@ proto::Inventory Inventory::current() const {
     if (entry.definition) {
       definition = *entry.definition;
       domain.set_state(proto::Inventory::Domain::ACTIVE);
+      if (entry.boot_disks.digest() != 0) *domain.mutable_disks() = entry.boot_disks;
       continue;
     }
     if (entry.listed.motion != Motion::kShutOff) {

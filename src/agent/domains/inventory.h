@@ -51,6 +51,7 @@ class Inventory {
     guest::DomainHost::Listed listed;
     std::optional<proto::GuestDefinition> definition;  // if it is active, and has been described
     guest::DomainHost::Stamp stamp;                    // from just before that
+    proto::BootDisks boot_disks;
     Time next_reading = Time::min();
     std::string last_error;
   };

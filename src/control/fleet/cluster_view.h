@@ -61,6 +61,13 @@ class ClusterView {
   };
   std::map<std::string, Placed> given_definitions;
 
+  // By host: the domains that it was last allowed to autostart. Its list may not have them yet.
+  struct Allowed {
+    Names uuids;
+    Time at;
+  };
+  std::map<std::string, Allowed> allowed_autostarts;
+
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.

@@ -41,7 +41,9 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
     const proto::LibvirtDomain& libvirt = domain.definition().libvirt();
     const bool is_described =
         domain.state() == proto::Inventory::Domain::ACTIVE && is_well_formed(domain.definition());
-    listing.domains[libvirt.uuid()] = {excerpt(libvirt.name()), domain.state(), is_described};
+    listing.domains[libvirt.uuid()] = {
+        excerpt(libvirt.name()),         domain.state(), is_described, "", domain.disks().digest(),
+        domain.disks().defined_unix_ns()};
     if (is_described) guests[libvirt.uuid()] = running_on(answer.host(), domain.definition());
     if (!is_described && listing.has_process_of(libvirt.uuid()))
       listing.undescribed.push_back(libvirt.uuid());

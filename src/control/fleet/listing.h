@@ -15,6 +15,8 @@ struct Listing {
     proto::Inventory::Domain::State state{};
     bool is_described = false;  // it is active, and its definition is well formed
     std::string later_on{};     // the last other host to list a process of it, since this list
+    uint64_t disks = 0;         // these two are as in proto::BootDisks
+    int64_t defined_unix_ns = 0;
   };
 
   bool has_process_of(const std::string& uuid) const {

@@ -81,6 +81,11 @@ Domains active_domains(const ClusterView& cluster, const std::string& host, cons
       continue;
     Domain& domain = *domains.Add() = entry_for(guest.definition());
     domain.set_is_moving(guest.has_move() || guest.has_uncommitted());
+    const Listing::Domain& listed =
+        value_at(cluster.inventory.listing(host).domains, domain.uuid());
+    if (listed.disks == 0) continue;
+    domain.mutable_disks()->set_digest(listed.disks);
+    domain.mutable_disks()->set_defined_unix_ns(listed.defined_unix_ns);
   }
   // A daemon that has just started lists its domains before it has described them.
   for (const Domain& domain : before) {
@@ -94,13 +99,39 @@ Domains active_domains(const ClusterView& cluster, const std::string& host, cons
 
 // What a new coordinator must find in the store. A domain that moves has a record of its own.
 Names essence_of(const Records& records, const proto::Roster& roster) {
-  Names facts{roster.boot_id()};
+  Names facts{roster.boot_id(), roster.was_confirmed_off() ? "confirmed off" : ""};
   for (Domain domain : roster.active()) {
     domain.clear_is_moving();
+    if (domain.has_disks()) domain.mutable_disks()->clear_defined_unix_ns();
     if (records.moving_as(domain.uuid()).empty()) facts.insert(domain.SerializeAsString());
   }
   for (const Domain& domain : roster.lost()) facts.insert(domain.SerializeAsString());
   return facts;
+}
+
+// Call it before `active` replaces the roster's.
+void note_stops(const Listing& listing, const Domains& active, proto::Roster& roster) {
+  Domains& stopped = *roster.mutable_stopped();
+  erase_if(stopped, [&](const Domain& each) {
+    return !listing.domains.contains(each.uuid()) ||
+           std::ranges::count(active, each.uuid(), &Domain::uuid) > 0;
+  });
+  for (const Domain& domain : roster.active()) {
+    if (!listing.domains.contains(domain.uuid()) || listing.has_process_of(domain.uuid())) continue;
+    erase(stopped, domain.uuid());
+    Domain& added = *stopped.Add();
+    added.set_uuid(domain.uuid());
+    if (domain.has_disks()) *added.mutable_disks() = domain.disks();
+  }
+}
+
+// Call it before the domains of the roster's boot are lost.
+void note_end_of_boot(const Fencing& fencing, const std::string& host, proto::Roster& roster) {
+  if (fencing.is_known_off(host) || fencing.power_of(host, roster.boot_id()).by_administrator()) {
+    roster.set_was_confirmed_off(true);
+  } else if (!roster.boot_id().empty() && std::ranges::all_of(roster.lost(), &Domain::is_over)) {
+    roster.clear_was_confirmed_off();
+  }
 }
 
 // The live host that has the domain's definition, by its list; or an empty text.
@@ -236,6 +267,7 @@ void Rosters::look_at(const std::string& host) {
   const proto::HostRecord* record = cluster_.ledger.hosts.find(host);
   const bool has_ended = record != nullptr && (roster.boot_id() != record->boot_id() ||
                                                cluster_.fencing.is_known_off(host));
+  if (has_ended) note_end_of_boot(cluster_.fencing, host, roster);
   if (has_ended) lose_all(host, cluster_.fencing.evidence(host, roster.boot_id()));
   if (has_ended || record == nullptr || !record->has_libvirt()) {
     set_active({});
@@ -244,7 +276,9 @@ void Rosters::look_at(const std::string& host) {
   if (record == nullptr || !record->has_libvirt() || cluster_.fencing.is_known_off(host)) return;
   if (cluster_.inventory.knows(host)) {
     roster.set_boot_id(record->boot_id());
-    return set_active(active_domains(cluster_, host, roster.active()));
+    Domains active = active_domains(cluster_, host, roster.active());
+    note_stops(cluster_.inventory.listing(host), active, roster);
+    return set_active(std::move(active));
   }
   unheard_.insert(host);
   Domains left = roster.active();  // its roster is old, as in a store from a backup

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "control/coordinator/coordinator.h"
-#include "proto/domains.pb.h"
+#include "proto/autostarts.pb.h"
 
 namespace gangway::control {
 
-// Those of the domains that another host than the caller runs, as ACTIVE. And those that a host
-// which does not answer was the last to run, without a state. The caller would autostart them. Loop
-// only.
-Task<proto::Inventory> active_elsewhere(Coordinator& coordinator, proto::Inventory asked,
-                                        std::string caller);
+// What stands against the caller's autostart of each of those domains. A silent host counts only if
+// there is a reason to think that it has the domain, or a rack that is off would hold up every
+// boot. See journal/autostart-check.md. Loop only.
+Task<proto::Objections> active_elsewhere(Coordinator& coordinator, proto::AskAutostarts asked,
+                                         std::string caller);
 
 }  // namespace gangway::control

@@ -333,17 +333,12 @@ Task<> Client::check_old_copy(std::string uuid, std::string new_host) {
   co_await call<proto::Done>(request, kCallTimeout, Urgent::kNo, kTimeout);
 }
 
-Task<std::map<std::string, bool>> Client::active_elsewhere(std::vector<std::string> uuids) {
-  constexpr Duration kTimeout = 15s;  // the coordinator asks several hosts
-  proto::Inventory request;
-  for (const std::string& uuid : uuids)
-    request.add_domains()->mutable_definition()->mutable_libvirt()->set_uuid(uuid);
-  const auto reply = co_await call<proto::Inventory>(request, kCallTimeout, Urgent::kNo, kTimeout);
-  std::map<std::string, bool> active;
-  for (const auto& domain : reply.domains())
-    active[domain.definition().libvirt().uuid()] =
-        domain.state() == proto::Inventory::Domain::ACTIVE;
-  co_return active;
+Task<proto::Objections> Client::ask_autostarts(proto::AskAutostarts question, Duration timeout) {
+  return call<proto::Objections>(std::move(question), kCallTimeout, Urgent::kNo, timeout);
+}
+
+Task<proto::Peers> Client::list_peers() {
+  return call<proto::Peers>(proto::ListPeers(), kSlowOtherwise);
 }
 
 Task<proto::NovaKeeper> Client::nova_keeper(std::string uuid) {

@@ -49,12 +49,14 @@ class Client {
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<std::string> locate_domain(uint64_t move);
   Task<> check_old_copy(std::string uuid, std::string new_host);
-  // Those of the UUIDs that another host may run, each with whether that is certain.
-  Task<std::map<std::string, bool>> active_elsewhere(std::vector<std::string> uuids);
+  Task<proto::Objections> ask_autostarts(proto::AskAutostarts question, Duration timeout);
+  Task<proto::Peers> list_peers();
   Task<proto::NovaKeeper> nova_keeper(std::string uuid);
   Task<proto::GoingDown> going_down();
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
+
+  const proto::StoreMark& mark() const { return mark_.get(); }
 
   CallPacer* pacer = nullptr;  // if there is one, it must outlive every call
   // Called when another store answers than before, and when a dispute begins or ends.

@@ -1,10 +1,6 @@
 #include "libvirt/host/examination.h"
 
-#include <sys/sysmacros.h>
 #include <sys/utsname.h>
-
-#include <fstream>
-#include <regex>
 
 #include "libvirt/connection/xml.h"
 #include "libvirt/host/lock_manager.h"
@@ -20,22 +16,10 @@ std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersio
   return fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000);
 }
 
-bool has_line(const Path& file, const std::string& pattern) {
-  const std::regex wanted(pattern);
-  std::ifstream lines(file);
-  for (std::string line; std::getline(lines, line);) {
-    if (std::regex_search(line, wanted)) return true;
-  }
-  return false;
-}
-
-// QEMU's own locks are the kernel's. Other hosts see them only through a file server.
-bool lacks_locks(const pugi::xpath_node& disk) {
-  const auto file = file_id(disk.node().child("source").attribute("file").value());
-  if (!file) return std::string_view(disk.node().attribute("type").value()) != "file";
-  return has_line("/proc/self/mountinfo",
-                  fmt::format(R"(^\d+ \d+ {}:{} .*,(nolock|nobrl|local_lock=(all|posix))(,|$))",
-                              major(file->first), minor(file->first)));
+bool is_unlocked(pugi::xml_node disk) {
+  const Path file = disk.child("source").attribute("file").value();
+  return file_id(file) ? lacks_locks(file)
+                       : std::string_view(disk.attribute("type").value()) != "file";
 }
 
 // A host whose system disk is restored starts the domains that it had then, wherever they run now.
@@ -49,7 +33,7 @@ void check_locks(virConnectPtr connection, proto::ExaminedHost& found) {
           "domain/devices/disk[source and not(readonly or shareable or @type='volume')]");
       const bool is_running = state_of(domain.get()).state == VIR_DOMAIN_RUNNING;
       const auto is_open = [&](const pugi::xpath_node& disk) {
-        return lacks_locks(disk) && !manager.protects(disk.node(), is_running);
+        return is_unlocked(disk.node()) && !manager.protects(disk.node(), is_running);
       };
       if (std::any_of(disks.begin(), disks.end(), is_open))
         finding.add_guests(virDomainGetName(domain.get()));

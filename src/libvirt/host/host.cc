@@ -402,12 +402,6 @@ class Host final : public guest::DomainHost {
   void ban_starts(const std::string& reason) override { set_start_ban(reason); }
   bool bans_starts() override { return has_start_ban(); }
 
-  std::vector<proto::LibvirtDomain> idle_autostarts() override { return find_idle_autostarts(); }
-  bool holds_autostarts() override { return are_autostarts_held(); }
-  bool release_autostarts(const std::vector<std::string>& barred) override {
-    return libvirt::release_autostarts(barred);
-  }
-
   void park_autostart(const proto::LibvirtDomain& domain) override {
     libvirt::park_autostart(domain.name());
   }
@@ -430,6 +424,20 @@ class Host final : public guest::DomainHost {
   void undo_forgotten(const Path& run_dir) override {
     tidy_forgotten(settings_.libvirt_uri, run_dir, Forgotten::kAll);
   }
+
+  // ---- Autostarts
+
+  Autostarts autostarts() override { return state_of_autostarts(); }
+  std::vector<Autostart> idle_autostarts() override { return find_idle_autostarts(); }
+  bool release_autostarts(const std::map<std::string, Refusal>& refusals) override {
+    return libvirt::release_autostarts(refusals);
+  }
+  std::vector<Autostart> waiting_autostarts() override { return find_waiting_autostarts(); }
+  void end_wait(const std::string& uuid) override { end_wait_of_autostart(uuid); }
+  bool has_exclusive_disks(const std::string& name) override {
+    return libvirt::has_exclusive_disks(name);
+  }
+  std::map<std::string, bool> domains_in_files() override { return find_domains_in_files(); }
 
   // ---- For `gangway doctor`
 

@@ -1,11 +1,14 @@
 #include "libvirt/host/lock_manager.h"
 
 #include <fmt/format.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <fstream>
 #include <regex>
+#include <sstream>
 
+#include "libvirt/storage/identity.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -23,6 +26,20 @@ std::string setting_in(const Path& file, const std::string& key) {
 }
 
 }  // namespace
+
+// QEMU's locks are the kernel's. Other hosts see them only through a file server.
+bool lacks_locks(const Path& file) {
+  const auto id = file_id(file);
+  if (!id) return true;
+  const std::regex wanted(
+      fmt::format(R"(^\d+ \d+ {}:{} .*,(nolock|nobrl|local_lock=(all|posix))(,|$))",
+                  major(id->first), minor(id->first)));
+  std::istringstream lines(read_file("/proc/self/mountinfo"));
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line, wanted)) return true;
+  }
+  return false;
+}
 
 LockManager::LockManager(const Path& settings, std::function<bool(const Path&)> is_shared)
     : is_shared_(std::move(is_shared)), name_(setting_in(settings / "qemu.conf", "lock_manager")) {

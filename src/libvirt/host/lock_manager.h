@@ -8,6 +8,9 @@
 
 namespace gangway::libvirt {
 
+// Whether that file's mount keeps QEMU's own locks from other hosts.
+bool lacks_locks(const Path& file);
+
 class LockManager {
  public:
   // `settings` is the folder that has qemu.conf. `is_shared` says whether other hosts can see a

@@ -41,6 +41,7 @@ constexpr char kScript[] = R"sh(#!/bin/sh
 # whether an arriving domain could have run before it ended. While a roll may switch this host
 # off, it lets no domain start. As libvirtd starts, it frees any QEMU that a move holds still.
 # After a boot, an autostart waits briefly for gangwayd to find out whether another host runs it.
+# If nobody can tell, a domain on shared disks without locks waits. "virsh start" overrides that.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$0" != {1} ] || {{ cat /proc/$PPID/stat >{6}$$ && mv {6}$$ "{6}$(cat /proc/$PPID/comm)"; }}
 {7}

@@ -9,6 +9,7 @@
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/storage/belongings.h"
 #include "libvirt/storage/variables_file.h"
+#include "page/digest.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -60,6 +61,24 @@ guest::DomainHost::Stamp stamp_of(const std::string& name) {
               stamp_of_file(Path(kDefinitions) / file) + stamp_of_file(once_link_of(name)) +
               stamp_of_file(Path(kCheckpoints) / name) + stamp_of_file(Path(kSnapshots) / name),
           .autostart = stamp_of_file(Path(kAutostarts) / file) != 0};
+}
+
+// The time is read first, so it is never later than that of the text.
+proto::BootDisks boot_disks_of(const std::string& name) {
+  const Path file = Path(kDefinitions) / (name + ".xml");
+  proto::BootDisks disks;
+  const auto found = stat_or_absent(file);
+  const pugi::xml_document xml = read_xml_or_absent(file);
+  if (!found || !xml.child("domain")) return disks;
+  std::string places;
+  for (const auto& place : xml.select_nodes(
+           "domain/devices/disk[not(readonly)]/source/@*[name()='file' or name()='dev' or "
+           "name()='name' or name()='pool' or name()='volume']"))
+    places += fmt::format("{}\n", place.attribute().value());
+  disks.set_digest(page::hash_text(places) | 1);
+  disks.set_defined_unix_ns(found->st_mtim.tv_sec * int64_t{1'000'000'000} +
+                            found->st_mtim.tv_nsec);
+  return disks;
 }
 
 bool is_defined(const DomainHandle& domain) {

@@ -1,5 +1,5 @@
 // Changes what libvirt keeps of a domain on its host's disk, and syncs each change. The calls
-// block, and all but the first two are for the work of a Connection's call.
+// block, and all but the first three are for the work of a Connection's call.
 #pragma once
 
 #include "guest/domain_host.h"
@@ -9,6 +9,7 @@ namespace gangway::libvirt {
 
 uint64_t stamp_of_file(const Path& file);  // 0 if there is none
 guest::DomainHost::Stamp stamp_of(const std::string& name);
+proto::BootDisks boot_disks_of(const std::string& name);  // empty if it is not defined
 
 bool is_defined(const DomainHandle& domain);
 bool has_autostart(const DomainHandle& domain);

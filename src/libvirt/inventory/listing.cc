@@ -162,6 +162,8 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   }
   found.saved.set_autostart(found.stamp.autostart && has_autostart(domain));
   found.saved.set_autostart_once(found.saved.persistent() && has_autostart_once(domain));
+  if (found.saved.autostart() || found.saved.autostart_once())
+    found.boot_disks = boot_disks_of(name);
   // A domain that was undefined as it ran keeps its old definition as its inactive XML.
   const std::string next_text =
       xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |

@@ -1,4 +1,4 @@
-"""The case `drained` of old_disk_autostarts_a_second_copy.py, which is fixed."""
+"""The case `drained` of old_disk_autostarts_a_second_copy.py."""
 
 # Slow: it watches for a second copy for 10 s.
 

@@ -1,13 +1,10 @@
 """A domain with autostart is shut off on its host, and the host's disk is saved. The domain is started, and gets an overlay.
 The host is switched off, and comes back with that old disk. The domain must not be booted on its base image.
-With `control` the host comes back with its disk as it was.
-With `drained` the host is drained instead, and must not start a second copy. That case is fixed.
-Its disk is a LUN, so no host sees another's locks.
+With `control` the host comes back with its disk as it was, and must start the domain.
+With `stopped` the domain is shut off before the host is. With `left` it is drained, and shut off on its new host.
+With `unreached` no control host answers when the host comes back.
+With `drained` it gets no overlay, and runs on its new host. Its disk is then a LUN, so no host sees another's locks.
 """
-
-# Open: libvirt starts what its disk tells it to, unless another host runs that domain.
-
-# Breaks: B2 H4 B4
 
 import contextlib
 import sys
@@ -24,12 +21,44 @@ from disk_jobs import (
     writer_image,
 )
 from domains import xml
-from harness import wait_for
-from old_disk import cut_power_and_go_back, save_disk
+from harness import etcdctl, wait_for
+from old_disk import cut_power_and_go_back, go_back, save_disk
 from small import A, drain, run, soon
 from virt import qemu_processes
 
 AT_HOME = "drained" not in sys.argv
+
+
+def is_stored_as_running(lab, host):
+    """Only an entry of a domain that runs has its group."""
+    return b"after" in etcdctl(lab, "get", f"/gangway/rosters/{host}")
+
+
+def leave_the_base(lab, fleet, domain, overlay):
+    overlay_on(domain, overlay)
+    publish_label(lab, "db", "after")
+    assert works(domain) and top_of(domain) == str(overlay)
+    host = A
+    wait_for(lambda: is_stored_as_running(lab, host))
+    if "left" in sys.argv:
+        status, said = drain(lab, "r01")
+        assert status == 0, said
+        host = lab.vms()["db"]["host"]
+        wait_for(lambda: is_stored_as_running(lab, host) and not is_stored_as_running(lab, A))
+    if {"left", "stopped"} & set(sys.argv):
+        fleet.domain(host, "db").destroy()
+        wait_for(lambda: not is_stored_as_running(lab, host))
+
+
+def return_out_of_reach(lab, fleet):
+    fleet.cut_power(A)
+    if "control" not in sys.argv:
+        go_back(lab, A)
+    for host in "control-1", "control-2", "control-3":
+        lab.command("strike", "kill", host)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(A)
+    lab.command("undo")
 
 
 def case(lab, fleet):
@@ -43,22 +72,26 @@ def case(lab, fleet):
         fleet.wait_until_listed({"db": A})
         assert works(domain)
         if AT_HOME:
-            overlay_on(domain, overlay)
-            publish_label(lab, "db", "after")
-            assert works(domain) and top_of(domain) == str(overlay)
+            leave_the_base(lab, fleet, domain, overlay)
         else:
             status, said = drain(lab, "r01")
             assert status == 0, said
         written = base.stat().st_mtime_ns
-        cut_power_and_go_back(lab, fleet, A)
+        if "unreached" in sys.argv:
+            return_out_of_reach(lab, fleet)
+        else:
+            cut_power_and_go_back(lab, fleet, A)
         fleet.wait_until_live()
         running = lambda: [h for h, copy in fleet.copies("db").items() if copy.state == "running"]
         if AT_HOME:
-            domain = fleet.domain(wait_for(running)[0], "db")
-            assert works(domain)
-            soon(lambda: lab.vms()["db"]["group"] != "after", 8)
-            shown = base.stat().st_mtime_ns != written
-            verdict = f"it runs on {top_of(domain)}; the base was written: {shown}"
+            reason = "ran on another host last" if "left" in sys.argv else "definition is older"
+            is_refused = lambda: any(reason in event["text"] for event in lab.events("db"))
+            wait_for(lambda: running() or is_refused() or not fleet.copy(A, "db"))
+            tops = [top_of(fleet.domain(host, "db")) for host in running()]
+            assert all(works(fleet.domain(host, "db")) for host in running())
+            is_written = base.stat().st_mtime_ns != written
+            shown = is_written or ("control" in sys.argv and is_refused())
+            verdict = f"it runs on {tops}; the base was written: {is_written}"
         else:
             if soon(lambda: len(running()) > 1, 10):
                 soon(lambda: len(running()) < 2, 20)  # does Gangway end it?
@@ -67,7 +100,6 @@ def case(lab, fleet):
                 len(writers) > 1,
                 f"it writes on {writers}; QEMUs {qemu_processes(lab, 'db')}",
             )
-        print({key: lab.vms()["db"].get(key) for key in ("host", "state", "group", "note")})
         for event in ask(lab, "events")[-4:]:
             print("  event:", event["kind"], event["subject"], event["text"])
         return shown, verdict

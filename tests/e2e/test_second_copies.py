@@ -82,7 +82,7 @@ def test_a_dead_host_that_returns_autostarts_only_what_runs_nowhere_else(lab):
     lab.command("undo")
     fleet.wait_for_libvirtd(LOST)
     assert fleet.copy(LOST, "web") == Copy("shut off", True, True)
-    assert fleet.copy(LOST, "db").state == "running"
+    wait_until_running(fleet, LOST, "db")
     wait_for(lambda: any("not been autostarted" in each["text"] for each in lab.events("web")))
 
     fleet.wait_until_listed({"web": OTHER, "db": LOST})
@@ -126,7 +126,7 @@ def test_a_silent_hosts_old_list_bars_nothing_that_has_run_here_since(lab):
 
     lab.command("undo", "power-loss", OTHER)
     fleet.wait_for_libvirtd(OTHER)
-    assert fleet.copy(OTHER, "web").state == "running"
+    wait_until_running(fleet, OTHER, "web")
     if fleet.copy(OTHER, "db").state != "running":  # a new coordinator would have no such list
         said = wait_for(lambda: [e["text"] for e in lab.events("db") if "autostarted" in e["text"]])
         assert "silent host" in said[0] and "undefine" not in said[0]
@@ -185,9 +185,9 @@ def test_without_any_daemon_only_domains_that_could_spoil_a_disk_wait(lab, lun):
     fleet.start(LOST, "local", devices=local_disk(lab, "local"), autostart=True)
     definition = definition_of(domains[0])
     fleet.wait_until_listed(dict.fromkeys([*names, "local"], LOST))
-    fleet.cut_power(LOST)
-    fleet.connection(OTHER).defineXML(definition).create()
+    fleet.cut_power(LOST, confirm=False)
     kill(lab, "everything")
+    fleet.connection(OTHER).defineXML(definition).create()
     lab.command("undo", "power-loss")
     fleet.wait_for_libvirtd(LOST)
     assert fleet.copy(LOST, "local").state == "running"
@@ -210,14 +210,19 @@ def test_without_any_daemon_only_domains_that_could_spoil_a_disk_wait(lab, lun):
     }
 
 
-def test_a_host_that_was_confirmed_off_waits_for_one_that_may_have_its_domain(lab, lun):
+@pytest.mark.parametrize("silence", ["kill", "partition"])
+def test_a_host_that_returns_waits_for_a_silent_one_that_may_have_its_domain(lab, lun, silence):
+    """A host that is cut off cannot be told from one without power. It counts after `confirm-off`."""
     fleet = Fleet(lab)
     web, _ = (fleet.start(LOST, n, devices=lun(fleet, n), autostart=True) for n in ("web", "db"))
     definition = definition_of(web)
     fleet.wait_until_listed({"web": LOST, "db": LOST})
     fleet.cut_power(LOST, confirm=False)
-    lab.gangway("host", "confirm-off", LOST)
-    kill(lab, THIRD)
+    if silence == "partition":
+        lab.gangway("host", "confirm-off", LOST)
+    lab.command("strike", silence, THIRD)
+    status = lambda: json.loads(lab.gangway("status", "--json").stdout)
+    wait_for(lambda: THIRD not in {each["name"] for each in status()["hosts"] if each["live"]})
     fleet.connection(THIRD).defineXML(definition).create()
     lab.command("undo", "power-loss")
     fleet.wait_for_libvirtd(LOST)

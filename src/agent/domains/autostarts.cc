@@ -16,11 +16,17 @@ constexpr Duration kWhileWaiting = 3s;
 // These two must end within the hook's 30 s. The coordinator knows more, and so comes first.
 constexpr Duration kForCoordinator = 20s;
 constexpr Duration kForPeersAtBoot = 5s;
+constexpr Duration kForSilentHosts = 18s;  // while the coordinator answers
 constexpr Duration kForPeersLater = 30s;
 constexpr Duration kAnswerLasts = 3s;  // well within the coordinator's memory of it
 
 bool is_reason_to_wait(Objection::Kind kind) {
   return kind == Objection::UNKNOWN || kind == Objection::CORDONED;
+}
+
+bool has_unknown(const Objections& objections) {
+  return std::ranges::any_of(objections,
+                             [](auto& each) { return each.second == Objection::UNKNOWN; });
 }
 
 SecondCopy explain(const DomainHost::Autostart& domain, Objection::Kind kind) {
@@ -105,7 +111,14 @@ Task<> Autostarts::run() {
 Task<> Autostarts::release() {
   const auto domains =
       co_await libvirt_.peek([](DomainHost& host) { return host.idle_autostarts(); });
-  const Objections objections = co_await find_objections(domains, AskAutostarts::BOOT);
+  const Time deadline = now() + kForSilentHosts;
+  Objections objections = co_await find_objections(domains, AskAutostarts::BOOT);
+  // Most silences are short, and then libvirt can make its autostarts itself, in its own order.
+  for (Duration delay = kAskInterval; has_unknown(objections) && now() + delay < deadline;
+       delay *= 2) {
+    co_await sleep(delay);
+    objections = co_await find_objections(domains, AskAutostarts::BOOT);
+  }
   std::map<std::string, DomainHost::Refusal> refusals;
   for (const auto& [uuid, kind] : objections)
     refusals[uuid] =

@@ -65,6 +65,7 @@ class ClusterView {
   struct Allowed {
     Names uuids;
     Time at;
+    bool is_at_boot = false;  // then it runs no others, unless their disks have locks
   };
   std::map<std::string, Allowed> allowed_autostarts;
 

@@ -14,6 +14,7 @@ using proto::Objection;
 constexpr Duration kToBeListed = 10s;
 // Unless it has just booted. Its libvirtd lists nothing until it has made all its autostarts.
 constexpr Duration kLongestBoot = 10min;
+constexpr size_t kKnocksAtOnce = 64;
 
 // What the rosters, and the answers to other hosts, say of one of the caller's domains.
 struct History {
@@ -62,19 +63,42 @@ bool may_have_been_restarted(const ClusterView& cluster, const std::string& host
          cluster.fencing.power_of(host, boot).by_administrator();
 }
 
-bool is_any_silent(const ClusterView& cluster, const std::string& caller) {
-  return !unknown_hosts(cluster).empty() ||
-         std::ranges::any_of(fleet_of(cluster), [&](const std::string& host) {
-           return host != caller && !cluster.racks.live(host) &&
-                  !cluster.fencing.is_known_off(host);
-         });
+bool is_booting(const ClusterView& cluster, const std::string& host) {
+  const ClusterView::Allowed& allowed = value_at(cluster.allowed_autostarts, host);
+  return allowed.is_at_boot && may_be_starting(cluster, host, allowed.at);
 }
 
-// A list can be old, so those that have such a domain by their lists are asked too. All hosts of a
-// site may boot at once, and so no boot asks the whole fleet without cause.
+// Whether a host may run domains that no list has. One whose address does not answer counts only
+// if `needs_all`, or a rack that is off would hold up every boot.
+Task<bool> is_any_unlisted(ClusterView& cluster, std::string caller, bool needs_all) {
+  if (needs_all && !unknown_hosts(cluster).empty()) co_return true;
+  std::vector<std::string> silent;
+  for (const std::string& host : fleet_of(cluster)) {
+    if (host == caller || is_booting(cluster, host)) continue;
+    if (cluster.racks.live(host) && cluster.inventory.knows(host) &&
+        cluster.inventory.error(host).empty())
+      continue;
+    if (needs_all && !cluster.fencing.is_known_off(host)) co_return true;
+    silent.push_back(host);
+  }
+  bool has_power = false;
+  co_await for_each_index(silent.size(), kKnocksAtOnce, [&](size_t i) -> Task<> {
+    if (!has_power && co_await cluster.fencing.knock(silent[i])) has_power = true;
+  });
+  co_return has_power;
+}
+
+// A list can be old, so those that have such a domain by their lists are asked too, and those that
+// have announced a new list. All hosts of a site may boot at once, and so no boot asks the whole
+// fleet without cause.
 Names hosts_to_ask(const ClusterView& cluster, const Names& uuids, const std::string& caller,
                    bool asks_all) {
-  Names hosts = asks_all ? fleet_of(cluster) : Names();
+  Names hosts = fleet_of(cluster);
+  std::erase_if(hosts, [&](const std::string& host) {
+    const uint64_t digest = cluster.inventory.listing(host).digest;
+    const bool has_changed = digest != 0 && digest != cluster.racks.health(host).inventory;
+    return is_booting(cluster, host) || !(asks_all || has_changed);
+  });
   for (const std::string& uuid : uuids) hosts.merge(cluster.inventory.hosts_with(uuid));
   std::erase_if(hosts, [&](auto& host) { return host == caller || !cluster.racks.live(host); });
   return hosts;
@@ -128,12 +152,10 @@ Task<proto::Objections> active_elsewhere(Coordinator& coordinator, AskAutostarts
   const bool starts = asked.moment() != AskAutostarts::NEXT_BOOT;
   const bool is_late = asked.moment() == AskAutostarts::AFTER_BOOT;
   const bool needs_all = starts && may_have_been_restarted(cluster, caller);
-  // A host that waits asks again and again, and the others' answers would not end its wait.
-  const bool was_any_silent = needs_all && is_any_silent(cluster, caller);
+  bool lacks_answers = starts && co_await is_any_unlisted(cluster, caller, needs_all);
   const HostSurvey survey = co_await survey_hosts(
-      cluster, hosts_to_ask(cluster, uuids, caller, needs_all && !(is_late && was_any_silent)));
-  const bool lacks_answers =
-      was_any_silent || (needs_all && !holders_of("", survey).silent.empty());
+      cluster, hosts_to_ask(cluster, uuids, caller, needs_all && !lacks_answers));
+  lacks_answers |= starts && !holders_of("", survey).silent.empty();
   LastSeen seen(cluster);
   auto histories = histories_of(cluster, uuids, caller);
   proto::Objections reply;
@@ -152,7 +174,8 @@ Task<proto::Objections> active_elsewhere(Coordinator& coordinator, AskAutostarts
     objection.set_uuid(domain.uuid());
     objection.set_kind(*kind);
   }
-  if (starts && !uuids.empty()) cluster.allowed_autostarts[caller] = {std::move(uuids), now()};
+  if (starts && (!is_late || !uuids.empty()))
+    cluster.allowed_autostarts[caller] = {std::move(uuids), now(), !is_late};
   co_return reply;
 }
 

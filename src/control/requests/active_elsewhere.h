@@ -5,9 +5,8 @@
 
 namespace gangway::control {
 
-// What stands against the caller's autostart of each of those domains. A silent host counts only if
-// there is a reason to think that it has the domain, or a rack that is off would hold up every
-// boot. See journal/autostart-check.md. Loop only.
+// What stands against the caller's autostart of each of those domains. See
+// journal/autostart-check.md. Loop only.
 Task<proto::Objections> active_elsewhere(Coordinator& coordinator, proto::AskAutostarts asked,
                                          std::string caller);
 

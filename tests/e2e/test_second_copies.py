@@ -9,7 +9,7 @@ import libvirt
 import pytest
 from domains import Fleet, disk, xml
 from gangway_lab import linux, processes
-from harness import BIN, needs_root, wait_for
+from harness import BIN, etcdctl, needs_root, wait_for
 from virt import Copy, libvirtd_of
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -240,7 +240,6 @@ def test_two_hosts_that_boot_together_do_not_both_autostart_a_domain(lab, lun):
     for domain in first, fleet.connection(OTHER).defineXML(definition_of(first)):
         domain.setAutostart(True)
     for host in LOST, OTHER:
-        linux.tool("sync", "--file-system", lab.layout.host(host).libvirt / "etc/qemu")
         fleet.cut_power(host, confirm=False)
     lab.command("undo")
     for host in LOST, OTHER:
@@ -249,6 +248,23 @@ def test_two_hosts_that_boot_together_do_not_both_autostart_a_domain(lab, lun):
     is_refused = lambda: any("since another host runs" in e["text"] for e in lab.events("web"))
     wait_for(lambda: states() == ["running"] * 2 or is_refused())
     assert states() == ["running", "shut off"]
+
+
+def test_a_stopped_domain_that_was_given_to_another_host_autostarts_there(lab):
+    fleet = Fleet(lab, hosts=(1, 1))
+    domain = fleet.start(OTHER, "web")
+    definition, uuid = definition_of(domain), domain.UUIDString().encode()
+    is_stored = lambda: uuid in etcdctl(lab, "get", f"/gangway/rosters/{OTHER}")
+    wait_for(is_stored)
+    domain.destroy()
+    wait_for(lambda: not fleet.running())
+    domain.undefine()
+    wait_for(lambda: not is_stored())
+    fleet.connection(LOST).defineXML(definition).setAutostart(True)
+    fleet.cut_power(LOST, confirm=False)
+    lab.command("undo")
+    fleet.wait_for_libvirtd(LOST)
+    wait_until_running(fleet, LOST, "web")
 
 
 @pytest.mark.known_issue

@@ -106,6 +106,7 @@ Names essence_of(const Records& records, const proto::Roster& roster) {
     if (records.moving_as(domain.uuid()).empty()) facts.insert(domain.SerializeAsString());
   }
   for (const Domain& domain : roster.lost()) facts.insert(domain.SerializeAsString());
+  for (const Domain& domain : roster.stopped()) facts.insert("stopped " + domain.uuid());
   return facts;
 }
 
@@ -243,6 +244,14 @@ void Rosters::step(const Changes& changes) {
     next_review_ = now() + kReviewInterval;
     due_.merge(unheard_);  // a first list that is empty changes no guest
     due_.insert(with_losses_.begin(), with_losses_.end());
+    for (const auto& [name, host] : hosts_) {  // nor does the removal of a stopped domain
+      const Listing& listing = cluster_.inventory.listing(name);
+      const auto has_gone = [&](const Domain& each) {
+        return !listing.domains.contains(each.uuid());
+      };
+      if (listing.digest != 0 && std::ranges::any_of(host.roster.stopped(), has_gone))
+        due_.insert(name);
+    }
   }
   for (const std::string& host : std::exchange(due_, {})) {
     look_at(host);

@@ -11,6 +11,7 @@
 #include "libvirt/connection/xml.h"
 #include "libvirt/host/lock_manager.h"
 #include "libvirt/inventory/definitions.h"
+#include "libvirt/migration/autostart.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/reach.h"
 
@@ -148,7 +149,7 @@ std::vector<DomainHost::Autostart> find_idle_autostarts() {
   for (const auto& [uuid, name] : read_names(Path(kDefinitions) / "autostart")) {
     // libvirt counts a domain as active while the hook holds it.
     const bool is_active = !are_held && fs::exists(Path(kStateDirectory) / (name + ".xml"));
-    if (!is_active && !fs::exists(Path(kMoveFiles) / uuid))
+    if (!is_active && !fs::exists(Path(kMoveFiles) / uuid) && !is_placeholder(name))
       domains.push_back({uuid, name, boot_disks_of(name)});
   }
   return domains;

@@ -15,6 +15,8 @@ KEY, CORDONED = b"/gangway/places/r02", b"\x08\x01"
 def case():
     with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2))) as lab:
         is_cordoned = lambda: ask(lab, "rack", "list")[1]["cordoned"]
+        # Within 5 s the coordinator rewrites an old cordon, unless an unreadable roll may have it.
+        etcdctl(lab, "put", "/gangway/rolls/unreadable", value=b"\xff")
         etcdctl(lab, "put", KEY.decode(), value=CORDONED)
         assert is_cordoned()
         wait_for(lambda: etcdctl(lab, "get", "~/checksums" + KEY.decode()))

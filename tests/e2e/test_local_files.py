@@ -84,7 +84,7 @@ def test_a_running_guest_takes_its_iso_and_its_missing_base_along(lab):
         assert fleet.content(host) == {name: content[name] for name in ["base.raw", *isos]}
     assert fleet.content(SOURCE) == content
 
-    lab.gangway("uncordon", "r01", "--return")
+    lab.gangway("uncordon", "r01", "--return", "--max-pause", "60s")
     fleet.wait_until_listed(dict.fromkeys([*names, "writer"], SOURCE))
     assert fleet.content(SOURCE) == content
 

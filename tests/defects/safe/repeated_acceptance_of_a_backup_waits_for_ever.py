@@ -51,7 +51,7 @@ def case():
         print("dry run:", last_line(lab, "drain", "r01", "--dry-run"))
         print("doctor:", last_line(lab, "doctor"))
         print(lab.gangway("status").stdout)
-        status, line = last_line(lab, "drain", "r01")
+        status, line = last_line(lab, "drain", "r01", "--max-pause", "60s")
         return status != 0, f"with all 5 hosts up, a drain exits with {status}: {line}"
 
 

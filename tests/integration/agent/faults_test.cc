@@ -358,8 +358,13 @@ TEST_F(Faults, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {
   cluster_.move(guest, "b1");
   // As if b3 had mirrored it, and come back with an old disk before the commit landed.
   cluster_.ledger.guests[guest.name].mutable_image()->set_hosts(1, "b3");
+  const size_t logged = cluster_.log().size();
   cluster_.poke("b3");
-  run_until([&] { return cluster_.log().find("frames of an image here") != std::string::npos; });
+  // Each host that copies the image logs that line, also one that had fallen behind as its mirror.
+  run_until([&] {
+    return !cluster_.logs_on("b3").empty() &&
+           cluster_.log().find("frames of an image here", logged) != std::string::npos;
+  });
   EXPECT_EQ(cluster_.read_image(guest, "b3"), kContent);
 }
 

@@ -21,7 +21,8 @@ string(JOIN : long_tests
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes
        RecoveryTest.ACopyThatNeverEnds*
        Supervisor.*
-       Supervisor/LostWrite.*)
+       Supervisor/LostWrite.*
+       Supervisor/OneFault.*)
 
 add_library(test_headers OBJECT support/precompiled.cc)
 target_link_libraries(test_headers gangway_base GTest::gmock)

@@ -9,6 +9,7 @@ import threading
 CALL_WITH_FDS = 4  # a type of libvirt's messages
 LOOK_UP, RESUME, LIST, FINISH, CONFIRM = 24, 28, 344, 306, 307  # some of its procedures
 SUSPEND, PREPARE, BEGIN, CORE_DUMP, BLOCK_STATS, GET_AUTOSTART = 34, 303, 302, 53, 64, 15
+IS_ACTIVE = 150
 
 
 def relay_calls(lab, fleet, host, change):

@@ -1,5 +1,6 @@
 """A site's own commands around each move, and what others do to a domain while it is moving."""
 
+import itertools
 import json
 import os
 import signal
@@ -9,8 +10,9 @@ import pytest
 from domains import Fleet
 from gangway_lab import processes
 from harness import needs_root, wait_for
+from libvirt_relay import IS_ACTIVE, relay_calls
 from test_domain_arrivals import drain_held, start
-from virt import Copy, has_loaded, is_held_on, libvirtd_of, qemu_processes
+from virt import Copy, has_loaded, is_held_on, libvirtd_of, move_files, qemu_processes
 
 pytestmark = needs_root
 
@@ -64,6 +66,31 @@ def test_the_second_hook_runs_even_if_the_daemon_died_after_the_first(lab):
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     assert {f"web moved {fleet.running()['web']}", f"web stayed {SOURCE}"} == set(records())
+
+
+@pytest.mark.long
+def test_the_second_hook_is_told_of_a_start_while_the_guest_was_looked_for(lab):
+    fleet, records = with_hooks(lab, [], "true")
+    start(lab, fleet, "web")
+    looks = itertools.count(1)  # since the source gave it up
+
+    def start_after_first_look(host):
+        def change(procedure, message):
+            if procedure == IS_ACTIVE and "it has left this host" in fleet.log(SOURCE):
+                if next(looks) == 2:
+                    fleet.domain(host, "web").create()
+            return message
+
+        return change
+
+    for host in set(fleet.uris) - {SOURCE}:
+        relay_calls(lab, fleet, host, start_after_first_look(host))
+    with drain_held(lab, "web", "resumed") as (_, _, destination):
+        lab.command("strike", "kill", SOURCE)
+    wait_for(lambda: move_files(lab) == {SOURCE})
+    fleet.domain(destination, "web").destroy()
+    lab.command("undo", "kill")
+    assert wait_for(records) == [f"web moved {destination}"]
 
 
 @pytest.mark.long

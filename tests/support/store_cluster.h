@@ -20,13 +20,16 @@ namespace gangway {
 // Real supervisors with real etcd, named c0, c1, ..., on a loopback address of their own.
 class StoreCluster {
  public:
-  explicit StoreCluster(int size) : keepers_(size), boots_(size) {
+  explicit StoreCluster(int size) : StoreCluster(size, size) {}
+  // Only the first machines are started, and they do not list the others.
+  StoreCluster(int size, int started) : keepers_(size), boots_(size) {
     for (int i = 0; i < size; ++i) {
       members_[name(i)] = address(20000 + 10 * i);
       authority_.issue({name(i), net::Identity::Role::kControl}, {ip_});
     }
     client_ = &connect(size - 1);
-    for (int i = 0; i < size; ++i) start(i);
+    const etcd::Members listed(members_.begin(), std::next(members_.begin(), started));
+    for (int i = 0; i < started; ++i) start(i, "", listed);
   }
 
   ~StoreCluster() {
@@ -79,6 +82,16 @@ class StoreCluster {
     signal(member, SIGSTOP);
     for (const Time deadline = now() + 60s; is_running(member); std::this_thread::sleep_for(1ms)) {
       if (now() > deadline) throw Error(Error::kFailed, "{} does not stop", name(member));
+    }
+  }
+  // As on a disk that hangs: its supervisor goes on answering.
+  void freeze_etcd(int member) {
+    for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+      const pid_t pid = std::atoi(process.path().filename().c_str());
+      std::string program;
+      if (pid > 0 && getpgid(pid) == keepers_[member])
+        std::ifstream(process.path() / "comm") >> program;
+      if (program == "etcd") ::kill(pid, SIGSTOP);
     }
   }
   void thaw(int member) { signal(member, SIGCONT); }

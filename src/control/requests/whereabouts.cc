@@ -35,7 +35,9 @@ Task<std::string> host_after(ClusterView& cluster, proto::Verdict last, std::str
     const std::optional<bool> runs_there = co_await runs_on(cluster, host, uuid);
     if (runs_there.value_or(false)) co_return host;
   }
-  co_return "";
+  // It may have been started there again during that wait.
+  const std::optional<bool> runs_now = co_await runs_on(cluster, last.keeper(), uuid);
+  co_return runs_now.value_or(false) ? last.keeper() : "";
 }
 
 // For a domain that is shut off there. One that lacks a file has an obstacle, and lists no disks.

@@ -147,6 +147,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   std::map<std::string, LogEnd> logs;
   std::map<std::string, proto::SeenHistory> histories;
   KnownVoters voters;
+  std::map<std::string, Seats> seats;
   // Those that run come last, so that a member with a broken disk fails before they are halted.
   const auto keys = std::views::keys(peers);
   std::vector<std::string> names(keys.begin(), keys.end());
@@ -158,6 +159,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
     logs[name] = {halted.last_term(),     halted.last_index(),        halted.damaged(),
                   halted.has_no_vote(),   halted.has_records(),       halted.keeps_dying(),
                   halted.latest_record(), halted.has_open_promotion()};
+    seats[name] = {halted.member_id(), {halted.unseated().begin(), halted.unseated().end()}};
     if (!abandoned_.contains(name)) histories[name] = halted.seen();
     for (const std::string& voter : halted.voters()) voters[name].insert(voter);
   }
@@ -169,6 +171,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   }
 
   check_one_store(histories);
+  mark_unseated(settings_.members.size(), logs, seats, abandoned_);
   const auto plan =
       plan_recovery(settings_.members.size(), logs, abandoned_, rounds_, lacks_seats_, voters);
   ++rounds_;

@@ -123,6 +123,27 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
   }
 }
 
+void mark_unseated(size_t members, Logs& halted, const std::map<std::string, Seats>& seats,
+                   const std::set<std::string>& abandoned) {
+  // Of an even number, its vote may be needed to commit its removal, and is not needed afterwards.
+  if (members % 2 == 0) return;
+  // Only one member rejoins at a time.
+  if (std::ranges::any_of(halted, [](const auto& log) { return log.second.has_no_vote; })) return;
+  const auto end_of = [](const LogEnd& log) { return std::pair(log.term, log.index); };
+  std::pair<uint64_t, uint64_t> best;
+  for (const auto& [name, log] : halted) {
+    if (!abandoned.contains(name)) best = std::max(best, end_of(log));
+  }
+  for (const auto& [witness, witnesses_log] : halted) {
+    if (abandoned.contains(witness) || end_of(witnesses_log) != best) continue;
+    for (auto& [name, log] : halted) {
+      if (name == witness || !seats.at(witness).unseated.contains(seats.at(name).own)) continue;
+      log.has_no_vote = true;
+      return;
+    }
+  }
+}
+
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
                    size_t round, bool lacks_seats, const KnownVoters& known) {
   const size_t majority = majority_of(members);

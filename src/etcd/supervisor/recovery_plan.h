@@ -27,6 +27,16 @@ inline size_t majority_of(size_t members) { return members / 2 + 1; }
 // members are of different stores, or if one is of a backup that has gone its own way.
 void check_one_store(const std::map<std::string, proto::SeenHistory>& histories);
 
+// What a member's log says of seats: see proto::HaltedMember.
+struct Seats {
+  uint64_t own = 0;
+  std::set<uint64_t> unseated;
+};
+// Sets `has_no_vote` for a member that gave its seat up to rejoin, and stopped before it could
+// replace its log. Only another member's log can show that, and only the best one is believed.
+void mark_unseated(size_t members, Logs& halted, const std::map<std::string, Seats>& seats,
+                   const std::set<std::string>& abandoned);
+
 // `halted` has the logs of every member but perhaps the `abandoned`,
 // whose logs an administrator has given up. Each `round` tries other laggards, since one may turn
 // out to have no vote. Throws Error::kConflict, saying why, if it cannot be done safely.

@@ -296,6 +296,10 @@ class Supervisor {
     halted.set_keeps_dying(log.keeps_dying);
     halted.set_latest_record(log.latest_record);
     halted.set_has_open_promotion(log.has_open_promotion);
+    if (log.has_history()) {
+      halted.set_member_id(read_member_id(files_.etcd()));
+      for (const uint64_t id : read_unseated(files_.etcd())) halted.add_unseated(id);
+    }
     for (const std::string& voter : files_.voters()) halted.add_voters(voter);
     *halted.mutable_seen() = files_.seen_history();
     if (log.damaged)

@@ -20,7 +20,7 @@ constexpr std::string_view kTestedReleases[] = {"3.4", "3.5"};
 
 enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kCrc = 4, kSnapshot = 5 };
 constexpr uint64_t kMemberChange = 1;  // a type of entry
-enum ChangeType { kAddVoter = 0, kAddLearner = 3 };
+enum ChangeType { kAddVoter = 0, kRemove = 1, kAddLearner = 3 };
 constexpr size_t kSectorSize = 512;
 constexpr size_t kMaxRecordSize = 10 << 20;  // etcd takes no request over 1.5 MiB
 constexpr size_t kMaxRecordHeader = 13;      // its type, its checksum, and the length of its data
@@ -103,8 +103,8 @@ class LogReader {
   // a member only for the entries that follow its promotion, so no write has relied on this log.
   // Nothing if only earlier segments can tell.
   std::optional<bool> is_of_a_learner(const Path& etcd_data) const {
-    for (const auto& [index, change] : additions_ | std::views::reverse) {
-      if (change.member() != member_) continue;
+    for (const auto& [index, change] : changes_ | std::views::reverse) {
+      if (change.member() != member_ || change.type() == kRemove) continue;
       if (change.type() == kAddVoter) return false;
       if (index > snapshot_.index) return true;
     }
@@ -114,11 +114,20 @@ class LogReader {
 
   // Returns the index of the last entry that adds a voter and is not marked as committed, or 0.
   uint64_t open_promotion() const {
-    for (const auto& [index, change] : additions_ | std::views::reverse) {
+    for (const auto& [index, change] : changes_ | std::views::reverse) {
       if (change.type() == kAddVoter && index > state_.commit() && index <= end().index)
         return index;
     }
     return 0;
+  }
+
+  std::set<uint64_t> unseated() const {
+    std::set<uint64_t> ids;
+    for (const auto& [index, change] : changes_) {
+      if (change.type() == kAddVoter) ids.clear();
+      if (change.type() == kRemove) ids.insert(change.member());
+    }
+    return ids;
   }
 
   // `file` is the segment that was read last. A torn write at its end is cut off.
@@ -151,11 +160,11 @@ class LogReader {
   void take_entry(const proto::WalEntry& entry) {
     last_entry_ = {entry.term(), entry.index()};
     if (first_index_ == 0) first_index_ = entry.index();
-    additions_.erase(additions_.lower_bound(entry.index()), additions_.end());
+    changes_.erase(changes_.lower_bound(entry.index()), changes_.end());
     proto::WalMemberChange change;
     if (entry.type() == kMemberChange && change.ParseFromString(entry.data()) &&
-        (change.type() == kAddVoter || change.type() == kAddLearner)) {
-      additions_[entry.index()] = change;
+        (change.type() == kAddVoter || change.type() == kAddLearner || change.type() == kRemove)) {
+      changes_[entry.index()] = change;
     }
   }
 
@@ -180,8 +189,8 @@ class LogReader {
 
   uint32_t crc_ = 0;
   uint64_t member_ = 0;
-  uint64_t first_index_ = 0;                              // of the entries that were read
-  std::map<uint64_t, proto::WalMemberChange> additions_;  // by index
+  uint64_t first_index_ = 0;                            // of the entries that were read
+  std::map<uint64_t, proto::WalMemberChange> changes_;  // by index
   LogEnd last_entry_;
   LogEnd snapshot_;
   proto::WalState state_;
@@ -254,6 +263,11 @@ uint64_t read_member_id(const Path& etcd_data) {
   LogReader reader;
   read_segments(last_segments(etcd_data), reader);  // each begins with it
   return reader.member();
+}
+
+std::set<uint64_t> read_unseated(const Path& etcd_data) {
+  LogReader reader;
+  return read_segments(last_segments(etcd_data), reader) ? reader.unseated() : std::set<uint64_t>();
 }
 
 void commit_whole_log(const Path& etcd_data) {

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <set>
 
 #include "base/file.h"
 
@@ -38,6 +39,9 @@ LogEnd read_log_end(const Path& etcd_data);
 
 // The id of the member whose log that is, or 0 if the log does not say. Blocks.
 uint64_t read_member_id(const Path& etcd_data);
+
+// The ids that the log removes after it has last added a voter, committed or not. Blocks.
+std::set<uint64_t> read_unseated(const Path& etcd_data);
 
 // Marks every entry in the log of a stopped etcd as committed. `etcd --force-new-cluster` drops the
 // others, though the last of them may have been acknowledged. Blocks.

@@ -14,9 +14,26 @@ Layer backing_of(const Layer& image, const Qcow2Header& header) {
   if (name.find(':') < name.find('/'))
     throw Error(Error::kInvalid, "{:.200} has a backing image that is no file",
                 image.path.string());
-  return {.path = plain_name(image.path.parent_path() / name),
+  return {.path = image.path.parent_path() / name,
           .format = header.backing_format,
           .is_named_by_header = true};
+}
+
+// "FOLDER/.." leads nowhere on a host without that folder. A host that has the chain has only the
+// folders of its images.
+bool needs_no_other_folder(const Path& written, const std::vector<Layer>& above) {
+  Path folder;
+  const auto is_in_folder = [&](const Path& image) {
+    return image.native().starts_with((folder / "").lexically_normal().native());
+  };
+  for (const Path& part : written) {
+    if (part == ".." && !is_in_folder(written.lexically_normal()) &&
+        std::ranges::none_of(above, is_in_folder, &Layer::path)) {
+      return false;
+    }
+    folder /= part;
+  }
+  return true;
 }
 
 }  // namespace
@@ -34,6 +51,7 @@ std::vector<Layer> layers_of(virConnectPtr connection, pugi::xml_node disk,
   std::vector<Layer> layers;
   const auto add = [&](Layer layer) {
     if (layers.size() == kMaxDepth) throw Error(Error::kInvalid, "a backing chain has no end");
+    if (needs_no_other_folder(layer.path, layers)) layer.path = plain_name(layer.path);
     if (layer.format != "raw") {
       if (const Path content = content_of(layer.path); !content.empty())
         layer.header = header_of(content);
@@ -44,7 +62,7 @@ std::vector<Layer> layers_of(virConnectPtr connection, pugi::xml_node disk,
   for (pugi::xml_node node = disk; node.child("source"); node = node.child("backingStore")) {
     const Path path = path_of_layer(connection, node);
     if (!path.is_absolute()) continue;
-    add({.path = plain_name(path),
+    add({.path = path,
          .format = node.select_node("(driver|format)/@type").attribute().as_string("raw"),
          .is_file = node.attribute("type").as_string("file") == std::string_view("file")});
     if (node.child("backingStore")) continue;

@@ -11,7 +11,7 @@
 namespace gangway::libvirt {
 
 struct Layer {
-  Path path;            // its plain_name()
+  Path path;  // its plain_name(), unless it leads through a folder that has none of the chain
   std::string format;   // empty if an image does not say that of its backing file
   bool is_file = true;  // and is named by its path: not a block device, or a pool's volume
   bool is_named_by_header = false;

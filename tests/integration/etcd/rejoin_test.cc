@@ -1,9 +1,7 @@
 // Rejoining, in stores that are larger than those of the other tests.
-#include <linux/fs.h>
-#include <sys/ioctl.h>
-
 #include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
+#include "support/read_only.h"
 #include "support/store_cluster.h"
 
 namespace gangway::etcd {
@@ -64,22 +62,21 @@ TEST(Supervisor, AMemberThatDiedWhileRejoiningDoesNotBlockTheOthers) {
   });
 }
 
-// While it lives, not even root can add, rename or remove a file in that directory.
-class ReadOnly {
- public:
-  explicit ReadOnly(const Path& directory) : directory_(File::open(directory, O_RDONLY)) {
-    ioctl(directory_.descriptor(), FS_IOC_GETFLAGS, &usual_);
-    int flags = usual_ | FS_IMMUTABLE_FL;
-    is_set_ = ioctl(directory_.descriptor(), FS_IOC_SETFLAGS, &flags) == 0;
-  }
-  ~ReadOnly() { ioctl(directory_.descriptor(), FS_IOC_SETFLAGS, &usual_); }
-  bool is_set() const { return is_set_; }
-
- private:
-  const File directory_;
-  int usual_ = 0;
-  bool is_set_ = false;
-};
+// Its own log is still that of a voter, whose id the others have removed.
+TEST(Supervisor, AMemberIsAbandonedWhileAnotherHasGivenUpItsSeat) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await die_as_a_learner(cluster, 1);
+    co_await cluster.put("key", "kept");
+    cluster.wipe(0);
+    cluster.kill(2);
+    for (const int member : {1, 2}) cluster.start(member, "c0");
+    EXPECT_EQ(co_await cluster.get("key", 120s), "kept");
+    cluster.start(0);
+    co_await cluster.healthy(3);
+  });
+}
 
 TEST(Supervisor, AMemberWhoseDiskHasTurnedReadOnlyDoesNotBlockTheOthers) {
   StoreCluster cluster(5);

@@ -12,6 +12,23 @@ TEST(Revival, ALaterTermBeatsALongerLog) {
   EXPECT_TRUE(plan.contains("a") && plan.contains("b") && !plan.contains("c"));
 }
 
+TEST(Revival, OnlyTheBestLogOfAnotherMemberShowsThatOneHasGivenUpItsSeat) {
+  const auto has_vote = [](LogEnd own, LogEnd others, const std::string& witness,
+                           size_t members = 3) {
+    Logs logs{{"b", own}, {"c", others}};
+    std::map<std::string, Seats> seats{{"b", {2, {}}}, {"c", {3, {}}}};
+    seats[witness].unseated = {2};
+    mark_unseated(members, logs, seats, {"a"});
+    EXPECT_FALSE(logs["c"].has_no_vote);
+    return !logs["b"].has_no_vote;
+  };
+  EXPECT_FALSE(has_vote({2, 80}, {2, 90}, "c"));
+  EXPECT_FALSE(has_vote({2, 90}, {2, 90}, "c"));
+  EXPECT_TRUE(has_vote({2, 91}, {2, 90}, "c"));
+  EXPECT_TRUE(has_vote({2, 91}, {2, 90}, "b"));
+  EXPECT_TRUE(has_vote({2, 80}, {2, 90}, "c", 4));
+}
+
 TEST(Revival, LaggardsAreNoMajorityOfTheVotersBeforeANewMemberHasJoined) {
   const Logs logs{{"a", {2, 70}}, {"b", {2, 80}}, {"c", {2, 90}}, {"d", {}}};
   const std::set<std::string> three{"a", "b", "c"}, four{"a", "b", "c", "d"};

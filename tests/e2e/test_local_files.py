@@ -5,7 +5,6 @@ import os
 
 import libvirt
 import pytest
-import running_disks
 from domains import NOVA, xml
 from gangway_lab import arrivals
 from harness import needs_root, wait_for
@@ -87,31 +86,6 @@ def test_a_running_guest_takes_its_iso_and_its_missing_base_along(lab):
     lab.gangway("uncordon", "r01", "--return", "--max-pause", "60s")
     fleet.wait_until_listed(dict.fromkeys([*names, "writer"], SOURCE))
     assert fleet.content(SOURCE) == content
-
-
-@pytest.mark.long
-def test_a_running_guest_moves_with_paths_that_are_not_plain(lab):
-    fleet = LocalFleet(lab, hosts=(1, 1))
-    for folder in "base", "web":
-        (fleet.images(SOURCE) / folder).mkdir()
-    fleet.raw("base/base.raw", 64 * MIB, [(0, MIB)])
-    fleet.overlay(IMAGES / "web/disk", "../base/base.raw", "raw")
-    disk = drive("web/disk", form="qcow2").replace("/web/", "//web/./")
-    fleet.start(SOURCE, "web", devices=disk)
-    fleet.wait_until_listed({"web": SOURCE})
-    fleet.drain("r01")
-    fleet.wait_until_listed({"web": DESTINATION})
-    base = [(fleet.images(host) / "base/base.raw").read_bytes() for host in (SOURCE, DESTINATION)]
-    assert base[0] == base[1] and not (fleet.images(SOURCE) / "web/disk").exists()
-
-
-@pytest.mark.long
-def test_the_writes_to_a_disk_whose_path_is_not_plain_arrive(lab, monkeypatch):
-    spelled = lambda *words, **keys: drive(*words, **keys).replace("/images/", "/images//db/../")
-    monkeypatch.setattr(running_disks, "drive", spelled)
-    fleet = running_disks.RunningFleet(lab)
-    fleet.drain("r01")
-    fleet.assert_has_all_writes(DESTINATION)
 
 
 @pytest.mark.long

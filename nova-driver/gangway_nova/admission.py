@@ -16,13 +16,15 @@ from .agent import Agent, AgentError
 
 _CORDONED = "Gangway has cordoned this host since the scheduler chose it"
 
+_Objection = Callable[[objects.Instance], str]  # empty if it has none
+
 
 @dataclass(frozen=True)
 class Admission:
     manager: ComputeManager
     agent: Agent
 
-    def guard_arrivals(self) -> None:
+    def guard_arrivals(self, why_disks_are_in_the_way: _Objection) -> None:
         """Each of these steps comes after the instance's allocation in Placement.
 
         So a drain either finds that allocation, or has cordoned the host before it is asked here.
@@ -30,20 +32,28 @@ class Admission:
         """
         tracker, driver = self.manager.rt, self.manager.driver
         # Only this one does not count as a failed build, for which the scheduler shuns a host.
-        self._guard(tracker, "instance_claim", exception.GroupAffinityViolation)
+        self._guard(
+            tracker, "instance_claim", exception.GroupAffinityViolation, why_disks_are_in_the_way
+        )
         self._guard(tracker, "rebuild_claim", exception.ComputeResourcesUnavailable)
-        self._guard(tracker, "resize_claim", _leaving_state_as_it_is)
+        self._guard(tracker, "resize_claim", _leaving_state_as_it_is, why_disks_are_in_the_way)
         self._guard(driver, "check_can_live_migrate_destination", exception.MigrationPreCheckError)
 
-    def _guard(self, owner: object, name: str, refusal: Callable[[str], Exception]) -> None:
+    def _guard(
+        self,
+        owner: object,
+        name: str,
+        refusal: Callable[[str], Exception],
+        objection: _Objection = lambda _: "",
+    ) -> None:
         step = getattr(owner, name)
 
         @functools.wraps(step)
         def guarded(
             context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
         ) -> Any:
-            if self._is_cordoned(instance):
-                raise refusal(_CORDONED)
+            if reason := _CORDONED if self._is_cordoned(instance) else objection(instance):
+                raise refusal(reason)
             return step(context, instance, *rest, **named)
 
         setattr(owner, name, guarded)

@@ -224,6 +224,20 @@ class BlockMigrations:
                 f"A failed migration has left half-copied disks on this host: {error}"
             ) from error
 
+    def why_disks_are_in_the_way(self, instance: objects.Instance) -> str:
+        """For an unshelving or a cold migration to this host. Empty if the instance may come.
+
+        Nova keeps each disk that it finds in the folder, be it half-copied or out of date.
+        """
+        if instance.host == self._manager.host:
+            return ""
+        try:
+            self.leftovers.remove(instance.uuid, is_needed=True)
+            self.folders.require_no_disks(instance)
+        except (FolderInUse, AgentError) as error:
+            return f"An earlier migration has left disks of the instance on this host: {error}"
+        return ""
+
     @contextlib.contextmanager
     def preparing(
         self,

@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from nova import context as contexts
 from nova import objects, utils
@@ -15,7 +15,7 @@ from oslo_serialization import jsonutils
 from . import peers
 from .agent import Agent, Claim, persist
 from .history import FAILED, find_instance, find_migrations, later_than, unfinished
-from .records import Records
+from .records import Mappings
 
 _STATUS = {"moved": "completed", "stayed": "failed", "cancelled": "cancelled", "unknown": "error"}
 
@@ -42,6 +42,7 @@ class Departure:
         self._manager = manager
         self._data = data
         self._mappings = mappings
+        self._originals: Mappings = mappings
         self.may_move = (
             False  # gangwayd may have been told that it is ready, and has no outcome yet
         )
@@ -66,7 +67,9 @@ class Departure:
         mappings = objects.BlockDeviceMappingList.get_by_instance_uuid(
             contexts.get_admin_context(), migration.instance_uuid
         )
-        return cls(manager, agent, data, mappings)
+        departure = cls(manager, agent, data, mappings)
+        departure._originals = None  # these may be the destination's
+        return departure
 
     def note(self) -> str:
         return jsonutils.dumps([part.obj_to_primitive() for part in (self._data, self._mappings)])
@@ -87,8 +90,13 @@ class Departure:
                 return "moved"
         return self.outcome(context)
 
-    def conclude(self, context: contexts.RequestContext, outcome: str) -> None:
-        """Returns once all records agree with the outcome."""
+    def conclude(
+        self,
+        context: contexts.RequestContext,
+        outcome: str,
+        repair: Callable[[str, str, str, Mappings], None],
+    ) -> None:
+        """Returns once the instance may take orders. `repair` is Repairs.settle()."""
         uuid = self.claim.instance
         if outcome == "unknown" and persist(f"look for {uuid}", lambda: self._has_arrived(context)):
             outcome = "moved"
@@ -97,7 +105,6 @@ class Departure:
             outcome = "unknown"
         _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
         self.may_move = False
-        locked = utils.synchronized(uuid)
 
         def end() -> None:
             if outcome == "moved" or (outcome == "unknown" and not self._is_here()):
@@ -107,11 +114,11 @@ class Departure:
 
         def settle() -> None:
             if outcome != "unknown" or self._is_here() or not find_instance(context, uuid):
-                Records(self._manager, uuid, self.claim.migration).settle(_STATUS[outcome])
+                repair(uuid, self.claim.migration, _STATUS[outcome], self._originals)
 
         with logging_failure(f"end the migration of {uuid} in Nova's own way"):
-            locked(end)()
-        persist(f"settle the records of {uuid}", locked(settle))
+            utils.synchronized(uuid)(end)()
+        persist(f"settle the records of {uuid}", settle)
 
     def _is_here(self) -> bool:
         return self.claim.instance in self._manager.driver.list_instance_uuids()

@@ -14,9 +14,7 @@ from nova.compute import task_states
 from nova.conf import CONF
 from nova.console import serial
 from nova.virt import event as events
-from nova.virt.libvirt import migration as libvirt_migration
 from nova.virt.libvirt.driver import LibvirtDriver
-from nova.virt.libvirt.utils import get_instance_path
 from oslo_config import cfg
 
 from . import history, peers, steps, threads
@@ -24,13 +22,15 @@ from .admission import Admission
 from .agent import REQUEST_ID_PREFIX, Agent, AgentError, Claim, persist
 from .block_migrations import BlockMigrations
 from .departure import Departure, logging_failure
+from .destination import prepared_things, xml_at_destination
 from .finisher import Finisher
 from .gate import Gate
 from .notes import Notes
 from .orders import WaitingOrders
 from .ports import free_ports
 from .preparations import Preparations
-from .records import Records, settle
+from .records import Mappings, Records
+from .repairs import Repairs
 from .threads import SharedList
 
 CONF.register_opt(
@@ -39,7 +39,6 @@ CONF.register_opt(
 )
 _POLL_SECONDS = 1
 _PAUSES = events.EVENT_LIFECYCLE_PAUSED, events.EVENT_LIFECYCLE_MIGRATION_COMPLETED
-_GUEST_AGENTS_SOCKET = "/var/lib/libvirt/qemu/org.qemu.guest_agent.0.{}.sock"  # as Nova names it
 
 _log = logging.getLogger(__name__)
 
@@ -78,6 +77,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._notes, waiting = Notes(folder), WaitingOrders(Notes(folder / "orders"))
         orders = waiting.all()
         manager, agent = self._manager, self._agent
+        self._repairs = repairs = Repairs(manager, Notes(folder / "repairs"))
         noted = [Departure.from_note(manager, agent, note) for note in self._notes.all()]
         unprepared = [
             Departure.unprepared(manager, agent, migration)
@@ -101,18 +101,25 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._block_migrations = BlockMigrations(manager, agent, folder, self._departures_of)
         self._block_migrations.install()
         gate = Gate(
-            manager, agent, self._is_moving, self._end_moves, self._refuse_to_leave, waiting
+            manager,
+            agent,
+            self._is_moving,
+            self._end_moves,
+            self._refuse_to_leave,
+            waiting,
+            repairs,
         )
         Preparations(manager).install()
         gate.install()
         self._busy = gate.busy
-        self._admission.guard_arrivals()
+        self._admission.guard_arrivals(self._block_migrations.why_disks_are_in_the_way)
         peers.answer_questions(manager, self._block_migrations.folders.disks_of)
         for each in self._departures:
             threads.spawn(self._once_started, self._resume, each, each in noted, init_instance)
         for note, order in orders.items():
             threads.spawn(self._once_started, gate.take_up, note, order)
-        finisher = Finisher(manager, agent, self._block_migrations)
+        repairs.resume()
+        finisher = Finisher(manager, agent, self._block_migrations, repairs)
         threads.spawn(finisher.poll, self._host.get_hostname(), gate.report_busy)
 
     def _once_started(self, work: Callable[..., None], *arguments: object) -> None:
@@ -163,18 +170,20 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._migrating.append(claim)
         # Nova starts a migration while a volume or a port is being attached or detached.
         is_busy = instance.uuid in self._busy
+        originals: Mappings = []
         try:
             if is_busy:
                 raise exception.MigrationError(reason="an earlier order is still under way")
+            originals = instance.get_bdms()
             novas_own(context, dest, instance, block_migration, migration, data)
+            if migration.status == "cancelled":  # in its preparation; that rollback may have failed
+                self._repairs.insist(instance.uuid, migration.uuid, "cancelled", originals)
         except Exception:
             if claim not in self._migrating:  # it was Nova's own after all
                 raise
             # A destination that dies while it prepares leaves an attachment, which fails each retry.
-            persist(
-                f"settle the records of {instance.uuid}",
-                lambda: settle(self._manager, instance.uuid, migration.uuid, "error"),
-            )
+            self._repairs.insist(instance.uuid, migration.uuid, "error", originals)
+            self._migrating.discard(claim)  # no order waits for the rest
             if is_busy:  # the conductor has bound a port that may have been detached since
                 persist(f"free the ports of {instance.uuid}", lambda: free_ports([dest]))
             self._spend(claim)
@@ -204,7 +213,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
                     )
                 guest = self._host.get_guest(instance)
                 source_xml = guest.get_xml_desc(dump_migratable=True)
-                destination_xml = self._destination_xml(instance, guest, migrate_data)
+                destination_xml = xml_at_destination(self, instance, guest, migrate_data)
                 consoles = list(self._get_serial_ports_from_guest(guest))
                 self._notes.save(departure.claim.migration, departure.note())
             elif context.global_id.startswith(REQUEST_ID_PREFIX):  # Nova would ignore the cap
@@ -225,27 +234,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         for address, port in consoles if outcome == "moved" else ():
             serial.release_port(host=address, port=port)
 
-    def _destination_xml(self, instance: objects.Instance, guest: Any, data: Any) -> str:
-        if not data.serial_listen_addr:
-            self._verify_serial_console_is_disabled()
-        vif_config = functools.partial(
-            self.vif_driver.get_config,
-            instance=instance,
-            image_meta=instance.image_meta,
-            flavor=instance.flavor,
-            virt_type=CONF.libvirt.virt_type,
-        )
-        return libvirt_migration.get_updated_guest_xml(
-            instance,
-            guest,
-            data,
-            self._get_volume_config,
-            get_vif_config=vif_config if "vifs" in data and data.vifs else None,
-            new_resources=self._sorted_migrating_resources(instance, instance.flavor),
-        )
-
     def _end(self, context: contexts.RequestContext, departure: Departure, outcome: str) -> None:
-        departure.conclude(context, outcome)
+        departure.conclude(context, outcome, self._repairs.settle)
         self._departures.discard(departure)
         self._spend(departure.claim)
 
@@ -253,6 +243,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """Tells gangwayd in the background, since Nova's later orders do not need it."""
 
         def end() -> None:
+            self._repairs.wait_for(claim.migration)  # no host of it is safe until then
             claim.end()
             self._spent.discard(claim.instance)
             self._notes.drop(claim.migration)
@@ -332,20 +323,10 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             prepared = super().pre_live_migration(
                 context, instance, block_device_info, network_info, disk_info, migrate_data
             )
-        paths = [get_instance_path(instance), _GUEST_AGENTS_SOCKET.format(instance.name)]
-        for volume in prepared.bdms:
-            kind = self._get_volume_driver(volume.connection_info)
-            paths.append(kind.get_config(volume.connection_info, volume.as_disk_info()).source_path)
-        vifs = [vif.get_dest_vif() for vif in prepared.vifs] if "vifs" in prepared else network_info
-        paths += [vif["details"].get("vhostuser_socket") for vif in vifs]
+        things = prepared_things(self, instance, network_info, prepared)
         try:
             self._agent.call(
-                "prepared",
-                instance=instance.uuid,
-                migration=migrations[-1].uuid,
-                taps=[self.vif_driver.get_vif_devname(vif) for vif in vifs],
-                writes=[path for path in paths if path],
-                reads=[self.image_cache_manager.cache_dir],
+                "prepared", instance=instance.uuid, migration=migrations[-1].uuid, **things
             )
         except AgentError as error:  # Nova's own migrations do not need it
             _log.warning("Gangway cannot bring %s here now: %s", instance.uuid, error)

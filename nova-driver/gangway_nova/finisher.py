@@ -16,7 +16,7 @@ from .block_migrations import BlockMigrations
 from .departure import logging_failure
 from .orphans import Orphans
 from .ports import free_ports
-from .records import settle
+from .repairs import Repairs
 
 _POLL_SECONDS = 1
 _POLLS_PER_SEARCH = 30  # each search is a query of Nova's database
@@ -34,10 +34,13 @@ def _most_migrations() -> int:
 
 
 class Finisher:
-    def __init__(self, manager: ComputeManager, agent: Agent, files: BlockMigrations) -> None:
+    def __init__(
+        self, manager: ComputeManager, agent: Agent, files: BlockMigrations, repairs: Repairs
+    ) -> None:
         self._manager = manager
         self._driver = manager.driver
         self._agent = agent
+        self._repairs = repairs
         self._folders, self._leftovers = files.folders, files.leftovers
         self._finishing: set[str] = set()
         self._adopted: set[str] = set()  # only saves repeating their repair
@@ -124,11 +127,11 @@ class Finisher:
                 self._driver.unplug_vifs(instance, instance.get_network_info())
         status = "completed" if outcome == "moved" else "error"
         if _is_scheduled(migration):
-            return settle(self._manager, uuid, migration, status)
+            return self._repairs.settle(uuid, migration, status, originals=None)
 
         def settle_for_the_conductor() -> None:
             if not _is_scheduled(migration):  # or it was only slow, and the source now has it
-                settle(self._manager, uuid, migration, status)
+                self._repairs.settle(uuid, migration, status, originals=[])
 
         # The service whose outage has failed it may still be down.
         persist(f"settle the records of {uuid}", settle_for_the_conductor, _OUTAGE_SECONDS)

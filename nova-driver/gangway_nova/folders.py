@@ -51,13 +51,17 @@ def rescue_spare_copies(folder: Path) -> None:
         sync(folder.parent)
 
 
+def _require_no_disks(folder: Path, names: list[str]) -> None:
+    for name in names:
+        if (name.startswith(OWN_PREFIX) and not _is_spare(name)) or _is_disk(name):
+            raise FolderInUse(f"{folder} stays, since it has {name}")
+
+
 def remove_folder(folder: Path) -> None:
     if not exists(folder):
         return
     names = [name for name in names_in(folder) if not _is_spare(name)]
-    for name in names:
-        if name.startswith(OWN_PREFIX) or _is_disk(name):
-            raise FolderInUse(f"{folder} stays, since it has {name}")
+    _require_no_disks(folder, names)
     rescue_spare_copies(folder)
     for name in names:
         (folder / name).unlink()
@@ -109,6 +113,12 @@ class FoldersInMoves:
         """Asks the ledger about an instance that Nova has on `host`. Likewise."""
         if not self._agent.call("may_start", instance=uuid, host=host)["allowed"]:
             raise FolderInUse(f"Gangway has not ended a move of {uuid}")
+
+    def require_no_disks(self, instance: objects.Instance) -> None:
+        """In a folder that a move has used. This needs no running gangwayd."""
+        if instance.uuid in self.instances():
+            folder = Path(get_instance_path(instance))
+            _require_no_disks(folder, names_in(folder))
 
     def has_received_disks(self, instance: objects.Instance) -> bool:
         """Whether a move has brought disks here that Nova does not know of."""

@@ -21,7 +21,8 @@ from . import entries, events, history, peers, steps
 from .agent import Agent, AgentError, persist
 from .departure import logging_failure
 from .orders import Order, WaitingOrders
-from .records import Records, settle
+from .records import Records
+from .repairs import Repairs
 from .threads import SharedList
 
 _SCHEDULERS_SECONDS = 60  # from a claim until its migration comes here; Nova's default timeout
@@ -47,6 +48,7 @@ class Gate:
     end_moves: Callable[[str, bool], bool]  # may abort them; returns whether there were any
     refuse_second_copy: Callable[[objects.Instance], None]
     waiting: WaitingOrders
+    repairs: Repairs
     # The instance of each order that waits or runs.
     busy: SharedList[str] = field(default_factory=SharedList)
     _held: SharedList[tuple[str, str, str | None]] = field(default_factory=SharedList)
@@ -232,10 +234,7 @@ class Gate:
 
     def _write_off(self, instance: objects.Instance, migration: str) -> None:
         _log.warning("Writing off migration %s of %s, which cannot begin", migration, instance.uuid)
-        persist(
-            f"write off {migration}",
-            lambda: settle(self.manager, instance.uuid, migration, "error"),
-        )
+        self.repairs.insist(instance.uuid, migration, "error", originals=[])
 
     def _unshelve(self, order: _Order, instance: objects.Instance) -> Any:
         """A rollback leaves ports plugged. Neutron would report them before Nova waits for that."""

@@ -61,12 +61,12 @@ def departures(instance: objects.Instance) -> list[objects.Migration]:
 def cut_short(instance: str, source: str) -> list[objects.Migration]:
     """Those that a restart of their source may have left undone.
 
-    A failed preparation has its status before its rollback.
+    A preparation that has failed or was aborted has its status before its repair.
     """
     history = find_migrations(instance_uuid=instance)
     return [
         each
         for each in history
         if each.is_live_migration and each.source_compute == source and each.dest_compute
-        if each.status in UNFINISHED or (each.status == "error" and each is history[-1])
+        if each.status in UNFINISHED or (each.status in FAILED and each is history[-1])
     ]

@@ -1,7 +1,7 @@
 """Removes the half-copied disks that a failed migration of Nova's own has left on this host.
 
 Nova leaves that to its rollback, which is ignored if it comes late, and which deletes nothing while
-gangwayd is silent. An evacuation would take such a folder for shared storage, and boot from it.
+gangwayd is silent. An evacuation or an unshelving would boot from such a folder.
 """
 
 import json
@@ -44,8 +44,9 @@ class Leftovers:
                 utils.synchronized(uuid)(self.remove)(uuid)
 
     def remove(self, uuid: str, is_needed: bool = False) -> None:
-        """Under Nova's lock of the instance. Raises if the folder is due to go, but may not yet.
+        """Raises if the folder is due to go, but may not yet.
 
+        Call it under Nova's lock of the instance, or in the step with which that arrives here.
         `is_needed` says that a later migration is coming here. Nova may never close the noted one.
         """
         with self._folders.locked(uuid):

@@ -28,8 +28,9 @@ class Preparations:
         self._lost = [each for each in self._lost if each.dest_compute == manager.host]
 
     def install(self) -> None:
-        manager, client = self._manager, self._manager.compute_rpcapi
-        client.pre_live_migration = functools.partial(self._ask, client.pre_live_migration)
+        manager = self._manager
+        self._wrap_client()
+        manager.reset = functools.partial(self._reset, manager.reset)
         manager.pre_live_migration = functools.partial(self._answer, manager.pre_live_migration)
         setattr(manager, _NOTICE, self._give_up)
         context = contexts.get_admin_context()
@@ -37,6 +38,15 @@ class Preparations:
             with logging_failure(f"tell {each.source_compute} of this restart"):
                 source = peers.client(manager, context, each.source_compute)
                 source.cast(context, _NOTICE, uuid=each.instance_uuid, migration=each.uuid)
+
+    def _wrap_client(self) -> None:
+        client = self._manager.compute_rpcapi
+        client.pre_live_migration = functools.partial(self._ask, client.pre_live_migration)
+
+    def _reset(self, novas_own: Callable[[], None]) -> None:
+        """On SIGHUP, which gives the manager a new client."""
+        novas_own()
+        self._wrap_client()
 
     def _ask(
         self,

@@ -9,11 +9,12 @@ then changes only what it has read. However late it acts, it touches nothing of 
 
 import contextlib
 import logging
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from nova import availability_zones
 from nova import context as contexts
-from nova import exception, objects, utils
+from nova import exception, objects
 from nova.compute import power_state, task_states, vm_states
 from nova.compute.manager import ComputeManager
 from nova.network import neutron
@@ -35,14 +36,11 @@ _CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
 
 _log = logging.getLogger(__name__)
 
+Mappings = Iterable[objects.BlockDeviceMapping] | None
+
 
 class _Overtaken(Exception):
     """A later order looks after the instance's records itself."""
-
-
-def settle(manager: ComputeManager, instance: str, migration: str, status: str) -> None:
-    """Under Nova's lock of the instance."""
-    utils.synchronized(instance)(lambda: Records(manager, instance, migration).settle(status))()
 
 
 class Records:
@@ -56,31 +54,54 @@ class Records:
         self._migrations_uuid = migration
         # None once Nova has archived the rows of a deleted instance.
         self._migration: Any = next(iter(history.find_migrations(uuid=migration)), None)
+        self._failures: list[Exception] = []  # of steps with Neutron and Cinder
+        self._holds_orders = True
 
-    def settle(self, status: str) -> None:
-        """`status` is "completed" if the guest has moved."""
+    def settle(self, status: str, originals: Mappings, is_overdue: bool) -> list[Exception]:
+        """Under Nova's lock of the instance. `status` is "completed" if the guest has moved.
+
+        `originals` are those mappings that the destination may have changed, as the source had
+        them, or None if nobody knows. If the repair `is_overdue`, it goes on although Neutron or
+        Cinder fails, and returns those failures. catch_up() must then follow.
+        """
         instance, migration = history.find_instance(self._context, self._uuid), self._migration
         if not instance:
-            self.erase(status)
-            return free_ports(self._ends() if migration else [self._manager.host])
+            self._end_deleted(status)
+            return []
         is_young = not timeutils.is_older_than(migration.created_at, _CONDUCTORS_SECONDS)
         if migration.status == "accepted" and not migration.dest_compute and is_young:
             raise exception.MigrationError(reason="Nova's conductor may still bind its ports")
         with contextlib.suppress(_Overtaken):
             self._check_is_latest(instance)
-            was_evacuated = any(each.status not in history.EVACUATING for each in self.later())
-            has_new_home = was_evacuated or history.is_launched_after(instance, migration)
-            has_moved = status == "completed" and instance.host in self._ends() and not has_new_home
-            home = migration.dest_compute if has_moved else instance.host
-            node = migration.dest_node if has_moved else instance.node
-            self._bind_ports(instance, home)
-            self._attach_volumes(instance, home)
+            has_new_home = self._has_new_home(instance)
+            home, node, has_moved = self._home(instance, status, has_new_home)
+            are_mappings_checked = self._mend_ports_and_volumes(instance, home)
+            if self._failures and not is_overdue:
+                raise self._failures[0]
+            if not are_mappings_checked and home == migration.source_compute and not has_new_home:
+                self._restore_mappings(instance, originals)
             self._allocate(instance, home, node)
             if has_moved:
                 self._name_zone(instance, home)
+            # A console's token names a port of the source's, which another guest may get.
+            if has_moved and (instance.host != home or migration.status != "completed"):
+                self._manager._clean_instance_console_tokens(self._context, instance)
             self._place(instance, home, node)
             self._undo_error(instance)
         self._close(status)
+        return self._failures
+
+    def catch_up(self, status: str) -> None:
+        """Mends only the ports and volumes, while the instance takes orders again."""
+        self._holds_orders = False
+        if not (instance := history.find_instance(self._context, self._uuid)):
+            return self._end_deleted(status)
+        with contextlib.suppress(_Overtaken):
+            self._check_is_latest(instance)
+            home, _, _ = self._home(instance, status, self._has_new_home(instance))
+            self._mend_ports_and_volumes(instance, home)
+            if self._failures:
+                raise self._failures[0]
 
     def erase(self, status: str) -> None:
         """Removes what the migration holds for a deleted instance. Nova's deletion leaves that."""
@@ -115,6 +136,22 @@ class Records:
         """A migration that names no destination yet is ended by that destination."""
         return {self._migration.source_compute, self._migration.dest_compute or self._manager.host}
 
+    def _has_new_home(self, instance: objects.Instance) -> bool:
+        was_evacuated = any(each.status not in history.EVACUATING for each in self.later())
+        return was_evacuated or history.is_launched_after(instance, self._migration)
+
+    def _home(
+        self, instance: objects.Instance, status: str, has_new_home: bool
+    ) -> tuple[str, str, bool]:
+        """The guest's host and node, and whether this migration has brought it there."""
+        if status == "completed" and instance.host in self._ends() and not has_new_home:
+            return self._migration.dest_compute, self._migration.dest_node, True
+        return instance.host, instance.node, False
+
+    def _end_deleted(self, status: str) -> None:
+        self.erase(status)
+        free_ports(self._ends() if self._migration else [self._manager.host])
+
     def _node(self, host: str, node: str) -> objects.ComputeNode:
         return objects.ComputeNode.get_by_host_and_nodename(self._context, host, node)
 
@@ -128,20 +165,43 @@ class Records:
         if not now or (now.host, now.launched_at) != (instance.host, instance.launched_at):
             raise exception.MigrationError(reason="the instance has changed meanwhile")
         # At the source such an order waits for these steps.
-        is_at_source = now.host == self._migration.source_compute
+        is_at_source = self._holds_orders and now.host == self._migration.source_compute
         waits = is_at_source and not any(each.status in history.EVACUATING for each in later)
         if (now.task_state or "").startswith(_RIVAL_TASKS) and not waits:
             raise exception.MigrationError(reason=f"the instance is {now.task_state}")
+
+    @contextlib.contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        """Lets the repair go on with other ports and volumes."""
+        try:
+            yield
+        except (_Overtaken, exception.MigrationError):
+            raise
+        except Exception as error:
+            self._failures.append(error)
+
+    def _mend_ports_and_volumes(self, instance: objects.Instance, home: str) -> bool:
+        """Says whether it has compared each mapping with Cinder's attachments."""
+        with self._noting_failure():
+            self._bind_ports(instance, home)
+        earlier, spares = len(self._failures), []
+        with self._noting_failure():
+            spares = self._map_volumes(instance, home)
+        are_mappings_checked = len(self._failures) == earlier
+        for spare in spares:
+            with self._noting_failure():
+                self._delete_attachment(spare)
+        return are_mappings_checked
 
     def _bind_ports(self, instance: objects.Instance, home: str) -> None:
         client = neutron.get_client(self._context, admin=True)
         bindings: dict[str, list[Any]] = {}
         for port in own_ports(client, instance):
-            with skipped_if_refused(f"port {port}"):
+            with self._noting_failure(), skipped_if_refused(f"port {port}"):
                 bindings[port] = client.get(client.port_bindings_path % port)["bindings"]
         self._check_is_latest(instance)
         for port, its_own in bindings.items():
-            with skipped_if_refused(f"port {port}"):
+            with self._noting_failure(), skipped_if_refused(f"port {port}"):
                 # First, since Neutron activates no binding of a port that has lost its active one.
                 if any(each["host"] == home and each["status"] != "ACTIVE" for each in its_own):
                     client.activate_port_binding(port, home)
@@ -160,17 +220,20 @@ class Records:
         client = cinder.cinderclient(self._context, "3.44", skip_version_check=True)
         return [a for a in client.attachments.list(search_opts=options) if a.instance == self._uuid]
 
-    def _attach_volumes(self, instance: objects.Instance, home: str) -> None:
+    def _map_volumes(self, instance: objects.Instance, home: str) -> list[str]:
+        """Gives each mapping its attachment at home. Returns the other attachments."""
         mappings = [each for each in instance.get_bdms() if each.is_volume and each.attachment_id]
         attachments = self._attachments() if mappings else []
+        spares: list[str] = []
         for mapping in mappings:
             ours = {each.id for each in attachments if each.volume_id == mapping.volume_id}
-            with skipped_if_refused(f"volume {mapping.volume_id}"):
-                self._attach_volume(instance, home, mapping, ours)
+            with self._noting_failure(), skipped_if_refused(f"volume {mapping.volume_id}"):
+                spares += self._map_volume(instance, home, mapping, ours)
+        return spares
 
-    def _attach_volume(
+    def _map_volume(
         self, instance: objects.Instance, home: str, mapping: Any, ours: set[str]
-    ) -> None:
+    ) -> set[str]:
         """`ours` are the instance's attachments of that volume."""
         context, volumes = self._context, self._manager.volume_api
         details = cinder.cinderclient(context).volumes.get(mapping.volume_id).attachments
@@ -182,8 +245,20 @@ class Records:
             mapping.attachment_id = min(at_home)
             volume = block_device.convert_volume(mapping)
             volume.refresh_connection_info(context, instance, volumes, self._manager.driver)
-        for spare in ours - {mapping.attachment_id} if at_home else ():
-            self._delete_attachment(spare)
+        return ours - {mapping.attachment_id} if at_home else set()
+
+    def _restore_mappings(self, instance: objects.Instance, originals: Mappings) -> None:
+        """Without Cinder. With the destination's path, an order might open another volume."""
+        if originals is None:
+            raise self._failures[-1]
+        before = {(each.id, each.volume_id): each for each in originals if each.is_volume}
+        mappings = instance.get_bdms()
+        self._check_is_latest(instance)
+        for mapping in mappings:
+            if original := before.get((mapping.id, mapping.volume_id)):
+                mapping.attachment_id = original.attachment_id
+                mapping.connection_info = original.connection_info
+                mapping.save()
 
     def _delete_attachment(self, attachment: str) -> None:
         with skipped_if_refused(f"attachment {attachment}"):

@@ -1,7 +1,7 @@
 """Tells a refusal of Neutron's or Cinder's from a failure that may pass.
 
-The repair is repeated until it succeeds, and the instance's orders wait for it. So it must not
-repeat a request that can never succeed.
+The repair is repeated until it succeeds, and no host of its migration is safe until then. So it must
+not repeat a request that can never succeed.
 """
 
 import contextlib

@@ -446,10 +446,10 @@ def test_an_old_note_does_not_unplug_a_guest_that_has_come_back(nova, is_back):
     assert nova.own.post_live_migration_at_source.called != is_back
 
 
-def fail_preparation(nova):
+def fail_preparation(nova, status="error"):
     nova.claim.touch()
     nova.neutron.bindings["there"] = "INACTIVE"
-    return nova.change(task_state="migrating"), nova.migration("error")
+    return nova.change(task_state="migrating"), nova.migration(status)
 
 
 def test_the_repair_of_a_failed_preparation_outlasts_neutron(nova):
@@ -462,8 +462,9 @@ def test_the_repair_of_a_failed_preparation_outlasts_neutron(nova):
     assert (nova.instance().task_state, nova.neutron.bindings) == (None, {"here": "ACTIVE"})
 
 
-def test_the_repair_of_a_failed_preparation_outlasts_a_restart(nova):
-    fail_preparation(nova)
+@pytest.mark.parametrize("status", ["error", "failed", "cancelled"])
+def test_the_repair_of_a_failed_preparation_outlasts_a_restart(nova, status):
+    fail_preparation(nova, status)
     nova.start()
     nova.run_spawned()
     assert (nova.instance().task_state, nova.neutron.bindings) == (None, {"here": "ACTIVE"})

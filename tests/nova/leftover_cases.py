@@ -86,3 +86,44 @@ def test_no_evacuation_boots_from_them(nova, copying, status):
     nova.gangwayd["wait"] = answer
     nova.driver.instance_exists(instance)
     assert not nova.folder.exists()
+
+
+def arrive(nova, claim):
+    """An unshelving or a cold migration. Says whether Nova's own claim was reached."""
+    kind = exception.InstanceFaultRollback if claim == "resize_claim" else exception.NovaException
+    if claim == "resize_claim":
+        nova.migration("pre-migrating", "there", None, "migration")
+    try:
+        getattr(nova.manager.rt, claim)(
+            nova.context, nova.change(host="there" if claim == "resize_claim" else None)
+        )
+    except kind as error:
+        assert "has left disks" in str(error)
+        return False
+    return True
+
+
+@pytest.mark.parametrize("claim", ["instance_claim", "resize_claim"])
+def test_no_unshelving_or_cold_migration_finds_them(nova, copying, claim):
+    end(copying)
+    answer = nova.gangwayd.pop("wait")
+    assert not arrive(nova, claim) and "disk" in names_in(nova.folder)
+    nova.gangwayd["wait"] = answer
+    assert arrive(nova, claim) and not nova.folder.exists()
+
+
+@pytest.mark.parametrize("claim", ["instance_claim", "resize_claim"])
+@pytest.mark.parametrize("name", ["disk", ".gangway-1-0-disk.moving"])
+def test_nor_do_they_find_the_old_disks_that_a_move_has_left(nova, started, claim, name):
+    nova.driver._block_migrations.folders.add(nova.instance(), nova.migration("completed").uuid)
+    fill(nova, *OF_NOVA, *SPARE, name)
+    assert not arrive(nova, claim)
+    (nova.folder / name).unlink()
+    assert arrive(nova, claim)
+
+
+def test_a_resize_on_its_own_host_keeps_its_disks(nova, started):
+    nova.driver._block_migrations.folders.add(nova.instance(), nova.migration("failed").uuid)
+    fill(nova, "disk")
+    nova.manager.rt.resize_claim(nova.context, nova.change(host="here"))
+    assert names_in(nova.folder) == ["disk"]

@@ -145,6 +145,20 @@ def test_a_source_stops_waiting_for_a_lost_preparation(nova, monkeypatch, status
     assert ("has restarted" in str(call.exception(PATIENCE))) == gives_up
 
 
+def test_a_source_still_does_so_after_a_sighup(nova, monkeypatch):
+    def notify_first(ask):
+        nova.manager.gangway_preparation_is_lost(nova.context, nova.uuid, migration.uuid)
+        ask()
+
+    nova.start()
+    monkeypatch.setattr("nova.compute.rpcapi.ComputeAPI", lambda: nova.own.new_client)
+    nova.manager.reset()
+    migration, nova.context.global_request_id = nova.migration("preparing"), GANGWAYS
+    monkeypatch.setattr("gangway_nova.threads.spawn", notify_first)
+    with pytest.raises(Exception, match="has restarted"):
+        nova.manager.compute_rpcapi.pre_live_migration(nova.context, nova.instance())
+
+
 # ---- A port that outlives its instance
 
 

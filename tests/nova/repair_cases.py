@@ -1,5 +1,6 @@
 """The repair ends, whatever tenants and services do. test_driver.py runs these."""
 
+import hashlib
 import threading
 from unittest.mock import MagicMock
 
@@ -75,6 +76,17 @@ def test_a_moved_instance_is_in_its_new_hosts_zone(nova, outcome, zone):
     nova.change(availability_zone="old")
     end_move(nova, outcome)
     assert nova.instance().availability_zone == zone
+
+
+@pytest.mark.parametrize("outcome", ["moved", "stayed"])
+def test_no_console_token_leads_to_the_host_that_the_guest_has_left(nova, outcome):
+    console = {"console_type": "novnc", "host": "here", "port": 5900, "access_url_base": "/"}
+    made = objects.ConsoleAuthToken(nova.context, instance_uuid=nova.uuid, **console)
+    made.authorize(ttl=3600)
+    end_move(nova, outcome)
+    token = hashlib.sha256(made.token.encode()).hexdigest()
+    is_valid = bool(database.console_auth_token_get_valid(nova.context, token))
+    assert is_valid == (outcome == "stayed")
 
 
 def test_a_cell_that_may_not_read_the_zones_still_ends_its_moves(nova, monkeypatch):
@@ -156,13 +168,14 @@ def test_an_order_outlasts_a_failed_read_of_its_instance(nova, monkeypatch):
 def test_the_port_of_an_instance_that_is_deleted_while_it_is_bound_is_freed(
     nova, monkeypatch, state
 ):
-    def settle_after_the_deletion(*arguments):  # whose lock it waits for
+    def settle_after_the_deletion(*arguments, **named):  # whose lock it waits for
         if state:
             nova.instance().destroy()
-        records.settle(*arguments)
+        settle(*arguments, **named)
 
     nova.start()
-    monkeypatch.setattr("gangway_nova.gate.settle", settle_after_the_deletion)
+    settle = nova.driver._repairs.settle
+    monkeypatch.setattr(nova.driver._repairs, "settle", settle_after_the_deletion)
     instance, migration, nova.domains = nova.instance(), nova.migration("cancelled"), []
     nova.change(**state) if state else instance.obj_clone().destroy()
     nova.neutron.bindings = {"": "ACTIVE", "there": "INACTIVE"}

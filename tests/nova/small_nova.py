@@ -14,7 +14,7 @@ from nova import objects, rpc
 
 objects.register_all()
 
-from gangway_nova import agent, driver, entries, records, threads
+from gangway_nova import agent, driver, entries, records, repairs, threads
 from nova.compute import manager, power_state
 from nova.conf import CONF
 from nova.db.main import api as database
@@ -109,7 +109,8 @@ class SmallNova:
             patch(LibvirtDriver, name, getattr(self.own, name))
         patch(LibvirtDriver, "list_instance_uuids", lambda _: self.domains)
         patch(agent.Agent, "call", lambda _, call, **fields: self._answer(call, fields))
-        patch(agent, "time", SimpleNamespace(monotonic=lambda: self.rests, sleep=self._rest))
+        for module in (agent, repairs):
+            patch(module, "time", SimpleNamespace(monotonic=lambda: self.rests, sleep=self._rest))
         patch(driver, "_POLL_SECONDS", 0.01)
         patch(threads, "spawn", lambda *call: self.spawned.append(call))
         patch(records.neutron, "get_client", lambda *_, **__: self.neutron)

@@ -96,7 +96,7 @@ OPERATIONS = {
         Order("post_live_migration_at_destination", MIGRATE, "PAUSED"), UNPAUSE, PAUSE
     ),
 }
-CALLS = "attach volume", "attach port"  # whose caller is told if nova-compute dies
+CALLS = "attach volume", "attach port"  # whose caller is told if the source's nova-compute dies
 MIGRATIONS = "cold migration", "live migration"  # which fail if they cross a move
 SAME_TAP = "suspend", "rescue"  # which replace a tap, and do not plug its port again
 FAULTS = [(None, None), *itertools.product(["nova-compute", "gangwayd"], ["source", "dest"])]
@@ -243,7 +243,7 @@ def test_each_order_takes_effect_and_all_records_agree(site, servers, when, faul
             if name == "live migration" and server.state()[0] == "ACTIVE":  # by the reset
                 Given(server, OPERATIONS["hard reboot"].order).check()
             undo = undo if server.state()[0] != "ACTIVE" else None
-        elif given.refusal and name in CALLS and (fault, end) == ("nova-compute", "source"):
+        elif given.refusal and name in CALLS and name in lost_their_source:
             undo = None
         else:
             given.check()
@@ -276,6 +276,11 @@ def test_each_order_takes_effect_and_all_records_agree(site, servers, when, faul
             if when != "afterwards":
                 orders = {name: pool.submit(give, name) for name in servers}
                 need("the orders", lambda: all_wait_or_have_failed(site, servers, hosts("source")))
+            # The instances go in both directions, so one's destination may be another's source.
+            killed = hosts(end) if fault == "nova-compute" and when != "afterwards" else ()
+            lost_their_source = [
+                name for name, each in zip(servers, migrations) if each["source_compute"] in killed
+            ]
             mends = [strike(site, fault, host) for host in hosts(end)] if fault else []
         for mend in mends:
             mend()

@@ -111,6 +111,16 @@ class Instance(servers.Server):
         keys = "migration_type", "source_compute", "dest_compute", "status"
         return [tuple(each[key] for key in keys) for each in self.migrations()]
 
+    def abort_migration(self):
+        """Returns once its source has heard of that."""
+        api, path = self._api, f"/servers/{self.id}/os-instance-actions"
+        api.delete(NOVA, f"/servers/{self.id}/migrations/{self.migrations()[-1]['id']}")
+        request = api.get(NOVA, path)["instanceActions"][0]["request_id"]
+        events = lambda: api.get(NOVA, f"{path}/{request}")["instanceAction"]["events"]
+        need(
+            "the abort", lambda: any(e["event"].endswith("abort") and e["result"] for e in events())
+        )
+
     def in_libvirt(self):
         """Its domain's state, on each host that has it."""
         found = {}

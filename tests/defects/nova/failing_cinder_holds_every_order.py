@@ -7,7 +7,6 @@ The owner then reboots the instance. Control: the storage works.
 
 
 from nova_case import Command, launch, main, need, say, within
-from nova_lab.api import NOVA, Api
 from nova_records import lasting_differences
 from moves import held
 
@@ -20,9 +19,8 @@ def case(site, has_trigger):
     with held(site, server, "copying") as is_caught:
         move = Command(site, "vm", "move", server.domain, "--to", "r02", "--max-pause", "5m")
         need("the move", is_caught)
-        Api(site).delete(NOVA, f"/servers/{server.id}/migrations/{server.migrations()[-1]['id']}")
-        log = site.logs / "nova-compute.r01-h01.log"
-        need("the abort", lambda: "live_migration_abort" in events_of(site, server))
+        server.abort_migration()
+    log = site.logs / "nova-compute.r01-h01.log"
     need("the outcome", lambda: f"{server.id} has the outcome: cancelled" in log.read_text())
     if not within(150, lambda: not server.task(), rest=2):
         return f"it keeps its task: {server.state()}"
@@ -35,14 +33,6 @@ def case(site, has_trigger):
         gate.rmdir()
     move.end()
     return lasting_differences(server)
-
-
-def events_of(site, server):
-    """Those of its latest action that have ended."""
-    api, path = Api(site), f"/servers/{server.id}/os-instance-actions"
-    latest = api.get(NOVA, path)["instanceActions"][0]["request_id"]
-    events = api.get(NOVA, f"{path}/{latest}")["instanceAction"]["events"]
-    return [each["event"].removeprefix("compute_") for each in events if each["result"]]
 
 
 main(case)

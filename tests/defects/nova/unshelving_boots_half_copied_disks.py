@@ -8,7 +8,6 @@ Control: gangwayd is back before that.
 
 
 from nova_case import launch, main, need, say, within
-from nova_lab.api import NOVA, Api
 from nova_records import lasting_differences
 from moves import held, strike
 
@@ -23,8 +22,7 @@ def case(site, has_trigger):
     with held(site, server, "preparing") as is_caught:
         server.act("os-migrateLive", {"host": AWAY, "block_migration": "auto"})
         need("the preparation", is_caught)
-        Api(site).delete(NOVA, f"/servers/{server.id}/migrations/{server.migrations()[-1]['id']}")
-        need("the abort", lambda: server.history()[-1][3] == "cancelled")
+        server.abort_migration()
     need("the rollback", lambda: "alone: gangwayd does not answer" in log.read_text())
     need("its end", lambda: not server.task() and disk.exists())
 

@@ -33,7 +33,15 @@ A backup lacks later moves, so a return cannot know its guests.
 | **Move the known guests, and exit with 3** | Chosen. A route that names no guest stands for the others |
 
 A backup that has the hosts as emptied, under a cordon that still holds, is trusted. If the backup has no cordon of the place at all, a return finds no drain and says so.
-But a drain that is repeated after the restore counts as the only one of its cordon, and its return brings nothing back.
+
+A drain after the restore may repeat one that was lost. So the first cordon of each host since the acceptance is in doubt too, however late it comes. An uncordon or a return after the acceptance ends that.
+
+| option | result |
+|---|---|
+| Let each host's mark say whether it was cordoned | It would be exact. But it changes what every host stores, and the hosts that matter are off during the acceptance, so each would need a record of its own afterwards |
+| Doubt only a place that its drain found empty | It misses a lost drain that was half done |
+| Doubt only for some days | A guess from a clock, and maintenance can take longer |
+| Doubt a roll's cordons too | The first roll after a restore would stop at every rack. So a roll is in doubt only about a rack from which it took no guest. It misses the guests of a lost drain that was half done |
 
 ## A wrong guess
 

@@ -93,12 +93,39 @@ Names drains_in_cordon(const Records& records, const std::string& place) {
   return drains;
 }
 
+// The hosts whose last cordon began before the store was accepted, or may continue one that the
+// store has lost. That is each host's first one, unless it has been reopened or had a return since.
+Names hosts_with_lost_cordon(const Records& records, const std::string& place, int64_t accepted) {
+  const int64_t began = cordon_began(records, place);
+  if (began == 0 || accepted == 0) return {};
+  Names hosts = records.hosts_at(place);
+  if (began < accepted) return hosts;
+  // A roll owes a rack that it has found in service only the guests that it took. A doubt would
+  // stop the first roll after a restore at each rack.
+  for (const std::string& drain : drains_of_open_roll(records, place)) {
+    if (!guests_taken_from(records, place, drain).empty()) return {};
+  }
+  const auto is_between = [&](int64_t at) { return accepted <= at && at < began; };
+  Names reopened;
+  for (const auto& [name, stored] : records.ledger.places.readable()) {
+    if (std::ranges::any_of(stored.record.reopened_after(), is_between)) reopened.insert(name);
+  }
+  for (const auto& [id, stored] : records.ledger.drains.readable()) {
+    const DrainRecord& drain = stored.record;
+    if (drain.kind() == DrainRecord::RETURN_GUESTS && is_between(drain.started_after()))
+      reopened.insert(drain.targets().begin(), drain.targets().end());
+  }
+  std::erase_if(hosts, [&](const std::string& host) {
+    return reopened.contains(host) || reopened.contains(records.rack_of(host));
+  });
+  return hosts;
+}
+
 // A backup lacks the moves that came after it. That does no harm to a return if the backup has each
 // host as emptied, under a cordon that had not ended.
 bool may_have_lost_moves(const Records& records, const std::string& place, const Names& drains) {
   const int64_t accepted = records.ledger.former.revision(ledger::kAcceptedAt);
-  const int64_t began = cordon_began(records, place);
-  Names in_doubt = began != 0 && began < accepted ? records.hosts_at(place) : Names();
+  Names in_doubt = hosts_with_lost_cordon(records, place, accepted);
   Names emptied;
   for (const std::string& id : drains) {
     const auto& [drain, revision] = records.ledger.drains.readable().at(id);

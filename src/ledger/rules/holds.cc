@@ -94,11 +94,13 @@ Refused change(Place& place, const Advance& event, const Circumstances&) {
   return {};
 }
 
-// Keeps only the ends of cordons that a drain's return may ask for.
+// Keeps only the ends of cordons that a drain's return may ask for. The last but one tells it
+// whether the place had been reopened since a restore of the store.
 void note_reopening(Place& place, const Release& event, int64_t revision) {
+  std::set<int64_t> kept{revision};
+  if (!place.reopened_after().empty()) kept.insert(*place.reopened_after().rbegin());
   place.add_reopened_after(revision);
   if (!event.drain_starts) return;
-  std::set<int64_t> kept{revision};
   for (const int64_t start : *event.drain_starts) {
     const auto end = std::ranges::upper_bound(place.reopened_after(), start);
     if (end != place.reopened_after().end()) kept.insert(*end);

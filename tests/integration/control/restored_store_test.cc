@@ -89,6 +89,36 @@ TEST_F(RestoredStoreTest, AReturnVouchesOnlyForAHostThatTheBackupHasAsEmptied) {
   });
 }
 
+// The lost store may have drained it too, and the operator repeats that drain to be told "safe".
+TEST_F(RestoredStoreTest, AReturnDoesNotVouchForTheFirstCordonAfterABackupThatHasNone) {
+  test([&]() -> Task<> {
+    co_await restore();
+    co_await accept();
+    api::DrainRequest back;
+    back.add_return_to("r1-h01");
+    for (const auto result : {proto::DrainRecord::INCOMPLETE, proto::DrainRecord::DRAINED}) {
+      co_await drain("r1-h01", "r2");
+      const api::Drain done = co_await finish(co_await start(back));
+      EXPECT_EQ(done.moves().committed(), 4);
+      EXPECT_EQ(done.result(), result);
+      EXPECT_EQ((co_await finish(co_await start(back))).result(), result) << "when repeated";
+    }
+  });
+}
+
+TEST_F(RestoredStoreTest, ARepeatedReturnStillKnowsThatItsHostWasReopenedAfterARestore) {
+  test([&]() -> Task<> {
+    co_await restore();
+    co_await accept();
+    for (const bool is_cordoned : {true, false}) co_await cordon("r1-h01", is_cordoned);
+    co_await drain("r1-h01", "r2");
+    api::DrainRequest back;
+    back.add_return_to("r1-h01");
+    for (int i = 0; i < 2; ++i)
+      EXPECT_EQ((co_await finish(co_await start(back))).result(), proto::DrainRecord::DRAINED);
+  });
+}
+
 TEST_F(RestoredStoreTest, NothingIsSafeUntilItIsAcceptedThoughNoHostDisputesIt) {
   test([&]() -> Task<> {
     const api::Drain done = co_await drain("r3", "r2");

@@ -117,6 +117,24 @@ TEST_F(RollTest, GuestsThatWillReturnFirstAreNotStagedWithTheNextRack) {
   });
 }
 
+// A rack that it finds empty may have been drained by a roll of the store that was lost.
+TEST_F(RollTest, AfterARestoreItsReturnVouchesOnlyForRacksThatItFoundInService) {
+  test([&]() -> Task<> {
+    proto::StoreMark accepted;
+    accepted.set_store(1);
+    co_await store_.put(control_->ledger.former.key(ledger::kAcceptedAt),
+                        accepted.SerializeAsString());
+    co_await coordinator().catch_up();
+    request_.set_return_guests(true);
+    const std::vector<std::string> order{"r1", "r3"};
+    co_await start_client(order);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.racks(0).step(), Roll::Rack::DONE);
+    EXPECT_EQ(roll_.racks(1).step(), Roll::Rack::RETURNING);
+    EXPECT_THAT(roll_.racks(1).failure(), HasSubstr("has not found every guest"));
+  });
+}
+
 TEST_F(RollTest, ItsStagingIsCancelledWithItAndCanBeLeftOut) {
   test([&]() -> Task<> {
     const std::vector<std::string> order{"r3", "r1"};

@@ -15,10 +15,18 @@ constexpr Duration kLookEvery = 250ms;
 constexpr Duration kLookWhileAllRun = 1s;
 constexpr Duration kWorthTelling = 3s;  // far longer than a move's usual pause
 
+// Others may have started such a domain again, so only libvirt can say that it has stopped.
+Standstill::Why why_without_process(const std::string& uuid, const Domains* domains) {
+  const bool is_shut_off = domains != nullptr && domains->inventory().motion_of(uuid) ==
+                                                     guest::DomainHost::Motion::kShutOff;
+  return is_shut_off ? Standstill::ENDED : Standstill::UNCONFIRMED;
+}
+
 std::optional<Standstill::Why> why_still(guest::LocalGuest& instance, const Domains* domains) {
-  // Others may have started such a domain again.
-  if (!instance.vmm().is_alive())
-    return instance.definition().has_libvirt() ? Standstill::UNCONFIRMED : Standstill::ENDED;
+  if (!instance.vmm().is_alive()) {
+    if (!instance.definition().has_libvirt()) return Standstill::ENDED;
+    return why_without_process(instance.definition().libvirt().uuid(), domains);
+  }
   if (instance.pause() == Pause::kForMove) return Standstill::MOVE;
   const bool is_unknown = instance.pause() == Pause::kUnknown;
   if (!is_unknown && !instance.has_run_here()) return std::nullopt;  // it is still being filled
@@ -46,8 +54,8 @@ Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconcile
   }
   for (const std::string& guest : guests.unadopted()) reasons[guest] = Standstill::UNCONFIRMED;
   if (domains != nullptr) {
-    for (const std::string& guest : domains->moves().stopped_guests())
-      reasons[guest] = Standstill::UNCONFIRMED;
+    for (const std::string& uuid : domains->moves().stopped_guests())
+      reasons[uuid] = why_without_process(uuid, domains);
   }
   std::set<std::string> running;  // beside a copy that is yet to be ended, perhaps
   for (const auto& instance : guests.all()) {

@@ -138,3 +138,24 @@ def test_a_domain_starts_at_its_destination_while_the_commit_waits_for_that_chec
     assert fleet.domain(DESTINATION, "db").ID() == started
     assert last_move(lab)["outcome"] == "COMMITTED"
     assert fleet.assert_whole_on_one_host() == DESTINATION
+
+
+def test_a_domain_that_stops_while_the_commit_waits_for_that_check_is_listed_as_stopped(lab):
+    fleet = RunningFleet(lab)
+    _, released = fleet.drain_until("handed over")
+    fleet.is_writing = False
+    lab.command("strike", "kill-libvirtd", SOURCE)  # without which the next daemon makes no check
+    fleet.restart([SOURCE])
+    released.set()
+
+    def is_listed_as(state):
+        listed = json.loads(lab.gangway("vm", "list", "--json").stdout)
+        return [(vm["host"], vm["state"]) for vm in listed] == [(DESTINATION, state)]
+
+    run = lab.layout.host(DESTINATION).libvirt_run
+    wait_for(lambda: list(run.glob("libvirt/gangway.may-start-*")))
+    fleet.domain(DESTINATION, "db").destroy()
+    wait_for(lambda: is_listed_as("stopped"))
+    fleet.domain(DESTINATION, "db").create()
+    wait_for(lambda: is_listed_as("running"))
+    assert move_files(lab) == {SOURCE, DESTINATION}

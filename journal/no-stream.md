@@ -41,7 +41,7 @@ Each was read in the sources of QEMU 7.2 and 10.0 and of libvirt 9.0 and 11.3. T
 | QEMU waits for ever to open a FIFO without a reader | Whoever ends the save opens and closes it: the daemon, its anchor, or the next daemon |
 | It always records "running" | `query-status` first. A guest that sleeps, has panicked or has been migrated away is not saved |
 | It leaves out devices that send their state while the guest runs | They are found in QEMU's list of savers, and refused (`records_test.cc`). Only VFIO is such a device on x86, and it was refused already |
-| **It ignores a flush that fails**, as `stop` does. Perform failed then | We first kept descriptors of our own, to which Linux reports the error. They missed errors from before the drain, and every network disk. Now the pause asks `qemu-io` to reopen each disk with a wrong option: QEMU flushes, reports a failure, and only then refuses the option (`test_domain_storage.py`) |
+| **It ignores a flush that fails**, as `stop` does. Perform failed then | We first kept descriptors of our own, to which Linux reports the error. They missed errors from before the drain, and every network disk. Now the pause asks `blockdev-reopen` to reopen all disks with a wrong option: QEMU flushes, reports a failure, and only then refuses the option (`test_domain_storage.py`) |
 | Perform's cookie carried Open vSwitch's port data | The source reads that as libvirt does, and writes the cookie |
 | After a failed save QEMU closes neither the FIFO nor its buffer | A cancelled save is [read to its end](#a-save-that-anybody-may-end) |
 

@@ -176,9 +176,10 @@ def test_a_destination_that_cannot_reach_the_storage_is_given_up(lab):
     assert "replace-definitions" not in fleet.log(SOURCE)
 
 
-@pytest.mark.parametrize("is_early", [False, True], ids=["in the move", "before the drain"])
-def test_a_guest_stays_if_its_host_has_lost_one_of_its_writes(lab, is_early):
+@pytest.mark.parametrize("case", ["in the move", "before the drain", "among sound disks"])
+def test_a_guest_stays_if_its_host_has_lost_one_of_its_writes(lab, case):
     """The disk is a sparse file on a full file system, and its page cache takes the write."""
+    is_early, has_others = case == "before the drain", case == "among sound disks"
     fleet, small = Fleet(lab, hosts=(1, 1)), lab.folder / "small"
     small.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "small", small], check=True)
@@ -188,13 +189,19 @@ def test_a_guest_stays_if_its_host_has_lost_one_of_its_writes(lab, is_early):
     with open(loop):  # it goes away by itself, once nobody has it open
         subprocess.run(["losetup", "--detach", loop], check=True)
         subprocess.run(["umount", "--lazy", small], check=True)
-        fleet.configure(list(fleet.uris), "guests", allow=[loop])
+        fleet.configure(list(fleet.uris), "guests", allow=[loop, str(lab.layout.guests)])
         device = disk(loop).replace("type='file'", "type='block'").replace("file=", "dev=")
+        if has_others:
+            device = device.replace("vda", "vdb")
+            for target in "vda", "vdc":
+                (sound := lab.layout.guests / f"{target}.raw").write_bytes(bytes(4096))
+                device += disk(sound).replace("'vda'", f"'{target}'")
         domain = fleet.start(SOURCE, "web", devices=device)
     fleet.wait_until_listed({"web": SOURCE})
 
     def lose_a_write():
-        write = 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write 512k 4k"'
+        alias = f"virtio-disk{int(has_others)}"
+        write = f'qemu-io -d /machine/peripheral/{alias}/virtio-backend "write 512k 4k"'
         libvirt_qemu.qemuMonitorCommand(
             domain, write, libvirt_qemu.VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP
         )

@@ -1,6 +1,5 @@
 #include "libvirt/migration/device_save.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "base/names.h"
@@ -52,6 +51,30 @@ std::vector<DeviceSave::Disk> list_written_disks(SourceJob& job) {
   return disks;
 }
 
+// QEMU tells nobody of a flush that fails as it stops a guest. The guest would get the error at its
+// own next flush, but only on this host. Only a reopening reports one, and it flushes all its disks
+// first: so this asks for one with options that QEMU refuses before it changes anything.
+std::string flush_error(SourceJob& job, const std::vector<DeviceSave::Disk>& disks) {
+  if (disks.empty()) return "";
+  json options = json::array();
+  for (const DeviceSave::Disk& disk : disks) {
+    options.push_back({{"node-name", disk.node},
+                       {"driver", "null-co"},  // it needs no other option, and is compared last
+                       {"discard", "ignore"},
+                       {"detect-zeroes", "unmap"}});
+  }
+  try {
+    job.ask("flushing its disks", "blockdev-reopen", {{"options", options}}, kSilenceTimeout);
+  } catch (const Error& error) {
+    const std::string_view text = error.what();
+    if (text.find("setting detect-zeroes to unmap is not allowed") != text.npos) return "";
+    const size_t cause = text.find("Error flushing drive");
+    if (cause == text.npos) throw;
+    return std::string(text.substr(cause));
+  }
+  throw Error(Error::kFailed, "QEMU has reopened its disks with options that it should refuse");
+}
+
 }  // namespace
 
 DeviceSave::DeviceSave(std::shared_ptr<SourceJob> job, guest::Process qemu, const std::string& name)
@@ -69,22 +92,18 @@ void DeviceSave::check_no_blocker() {
               absl::StrJoin(reasons.get<std::vector<std::string>>(), "; "));
 }
 
-// QEMU tells nobody of a flush that fails as it stops a guest. The guest would get the error at its
-// own next flush, but only on this host. Only a reopening reports one, and it flushes first: so
-// this asks for one with an option that QEMU refuses before it changes anything.
+// One call serves all disks, since each call adds milliseconds to the pause.
 void DeviceSave::check_disks_flush() {
-  for (const Disk& disk : disks_) {
-    const json order = {
-        {"command-line", fmt::format(R"(qemu-io {} "reopen -o discard=x")", disk.node)}};
-    const std::string answer =
-        job_->ask("flushing its disks", "human-monitor-command", order, kSilenceTimeout);
-    if (answer.find("Invalid discard option") != answer.npos) continue;
-    throw Error(Error::kConflict,
-                "cannot migrate domain: this host could not store what the guest wrote to {} ({}). "
-                "A move would hide that from the guest",
-                plain_ascii(disk.file),
-                plain_ascii(std::string(absl::StripAsciiWhitespace(answer))));
-  }
+  const std::string error = flush_error(*job_, disks_);
+  if (error.empty()) return;
+  // QEMU does not name the disk. A failure that does not come again counts all the same.
+  const auto failing = std::ranges::find_if(disks_, [&](const Disk& disk) {
+    return disks_.size() == 1 || !flush_error(*job_, {disk}).empty();
+  });
+  throw Error(Error::kConflict,
+              "cannot migrate domain: this host could not store what the guest wrote to {} ({}). "
+              "A move would hide that from the guest",
+              failing != disks_.end() ? plain_ascii(failing->file) : "a disk", error);
 }
 
 void DeviceSave::hold() {

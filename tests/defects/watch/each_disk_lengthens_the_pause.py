@@ -1,11 +1,10 @@
-"""Each writable disk adds 2 ms to the pause, though it is idle. A domain with 150 of them is stopped and left
-behind with the default limit, and its dry run passes. virsh pauses it for about 60 ms.
+"""Each writable disk added 2 ms to the pause, though it was idle. A domain with 150 of them was stopped and left
+behind with the default limit, and its dry run passed. virsh pauses it for about 60 ms.
 
 In the control it has one disk.
 """
 
-# Open: each disk's flush is checked by a call of its own, in the pause.
-# Slow: CI has no time for more labs that are expected to fail.
+# Slow: its verdict depends on the machine's speed.
 
 # Breaks: E10
 

@@ -1,5 +1,6 @@
 """No copy of a local disk goes while it may be the last, and no stale one gets the disk's name."""
 
+import contextlib
 import subprocess
 
 import libvirt
@@ -12,6 +13,8 @@ from test_local_disk_faults import bring_back, hold_in, refusal, trouble_of
 from virt import move_files
 
 pytestmark = [needs_root, pytest.mark.long, pytest.mark.slow]
+
+CONTROL = [f"control-{n}" for n in (1, 2, 3)]
 
 
 def empty(fleet, host, *patterns):
@@ -95,6 +98,42 @@ def test_a_transient_domain_does_not_get_its_old_disks_back_unasked(lab, is_sett
         fleet.domain(DESTINATION, "db").create()
         fleet.assert_has_all_writes(DESTINATION)
         assert len(fleet.hidden(SOURCE, ".kept")) == len(WRITTEN)
+
+
+@pytest.mark.parametrize("keeper", [DESTINATION, SOURCE])
+def test_a_transient_domain_is_settled_on_a_hidden_whole_copy(lab, keeper):
+    """The other end owns the disks, and is gone for good."""
+    fleet = RunningFleet(lab)
+    fleet.domain(SOURCE, "db").undefine()
+
+    def is_confirmed_off():
+        with contextlib.suppress(AssertionError):
+            return lab.gangway("host", "confirm-off", SOURCE)
+
+    if keeper == DESTINATION:
+        _, released = fleet.drain_until("last round")
+        for host in CONTROL:
+            lab.command("strike", "kill", host)
+        released.set()
+        wait_for(lambda: len(fleet.hidden(DESTINATION, ".whole")) == len(WRITTEN))
+        lab.command("strike", "kill", DESTINATION)  # or it would ask for the handover again
+        fleet.cut_power(SOURCE, confirm=False)
+        lab.command("undo", "kill")
+        wait_for(is_confirmed_off)
+    else:
+        _, released = fleet.drain_until("resuming")
+        fleet.cut_power(DESTINATION)
+        released.set()
+        fleet.domain(SOURCE, "db").destroy()
+    wait_for(lambda: "--accept-old-disks" in trouble_of(lab))
+    lab.gangway("drains", "cancel")
+    wait_for(lambda: not fleet.connection(keeper).listAllDomains())
+    wait_for(lambda: "add --accept-old-disks" in refusal(lab, "--on", keeper))
+    advice = advice_in(refusal(lab, "--on", keeper, "--accept-old-disks"))
+    assert not set(WRITTEN) & set(fleet.names(keeper))
+    lab.gangway(*advice, "--accept-old-disks")
+    fleet.domain(keeper, "db").create()
+    fleet.assert_has_all_writes(keeper)
 
 
 def test_a_disk_that_is_detached_and_deleted_in_its_move_does_not_fence_its_domain(lab):

@@ -82,7 +82,10 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
     if (keeper == move.destination())
       trouble.text +=
           fmt::format(". For a while {} keeps an old copy of them, in hidden files", other);
-    if (ledger::awaits_keeper(move) && others.fenced.contains(other)) {
+    // A transient domain leaves only its move's file there.
+    const auto* file = fence_of(cluster.inventory.listing(other), trouble.domain.libvirt().uuid());
+    const bool has_copy = file != nullptr && file->move() == move.id() && !file->lacks_disks();
+    if (ledger::awaits_keeper(move) && (has_copy || others.fenced.contains(other))) {
       trouble.text += fmt::format(
           ". If {} is gone for good, confirm it off, and run `gangway vm settle {} --on {} "
           "--accept-old-disks`",

@@ -195,15 +195,22 @@ class Case {
     return (left != nullptr || arrived != nullptr) && startable_.contains(other) ? other : "";
   }
 
-  // A host without a definition may have any file at that path. So no word of an administrator's
-  // helps there, or where the copy is torn.
+  // A transient domain leaves no definition, but the move's file still leads to that end's copy.
+  bool has_own_copy_of_disks(const Move& move) const {
+    if (own_.file && own_.file->has_torn_disks) return false;
+    const MoveFile* file = file_on(keeper_, move);
+    return own_.copy != Host::kNone ||
+           (facts_.saved == SettleFacts::kTransient && move.kind != Move::kUnknown &&
+            file != nullptr && file->has_local_disks);
+  }
+
+  // Any other host may have any file at that path. So no word of an administrator's helps there.
   std::optional<Refusal> check_local_disks() const {
     for (const Move& move : moves_) {
       const std::string owner = disks_host_after(move);
       if (!has_local_disks(move) || owner == keeper_ || keeper_runs()) continue;
       const Hosts hosts = owner.empty() ? Hosts() : Hosts{owner};
-      if (own_.copy == Host::kNone || (own_.file && own_.file->has_torn_disks))
-        return Refusal{kKeeperLacksDisks, hosts, index_of(move)};
+      if (!has_own_copy_of_disks(move)) return Refusal{kKeeperLacksDisks, hosts, index_of(move)};
       if (!request_.accepts_old_disks) return Refusal{kDisksMayBeOld, hosts, index_of(move)};
     }
     return {};

@@ -1,6 +1,8 @@
 #include "libvirt/checks/named_disks.h"
 
+#include "disks/custody.h"
 #include "libvirt/checks/neighbours.h"
+#include "libvirt/connection/status.h"
 #include "libvirt/storage/belongings.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/qcow2.h"
@@ -219,7 +221,10 @@ void set_disks(virConnectPtr connection, pugi::xml_node domain, const DiskFiles&
     if (!is_same || (!image.format.empty() && image.format != format)) {
       set_image(found.node(), old, image, neighbours, allowed);
     } else if (old.is_absolute() && !found.node().select_node("source/@protocol")) {
-      require_image(target, old);
+      // Its move has hidden it, and gives it its name only once this host is to keep the domain.
+      const bool is_hidden = fs::exists(Path(kMoveFiles) / domain.child_value("uuid")) &&
+                             !file_id(old) && disks::find_even_if_hidden(old);
+      if (!is_hidden) require_image(target, old);
     }
     update_chain(found.node(), neighbours, allowed);
   }

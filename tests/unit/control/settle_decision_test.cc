@@ -363,5 +363,29 @@ TEST(SettleDecision, AcceptsATornCopyOnNobodysWord) {
   }
 }
 
+TEST(SettleDecision, ATransientDomainNeedsOnlyItsMovesWholeCopyAndTheWord) {
+  MoveFile whole = kNeverRan;
+  whole.has_local_disks = true;
+  const SettleFacts facts{
+      .request = {.keeper = "to", .accepts_old_disks = true},
+      .hosts = {{"from", {Host::kOff}}, {"to", {Host::kListed, Host::kNone, whole}}},
+      .moves = {move_of(Move::kDecided, "from", [](Move& move) { move.disks_host = "from"; })},
+      .saved = SettleFacts::kTransient};
+  const auto cause_with = [&](const std::function<void(SettleFacts&)>& change) {
+    SettleFacts changed = facts;
+    change(changed);
+    return std::get<Refusal>(decide(changed)).cause;
+  };
+  ASSERT_TRUE(std::holds_alternative<Award>(decide(facts)));
+  EXPECT_TRUE(std::get<Award>(decide(facts)).defines);
+  EXPECT_EQ(cause_with([](auto& it) { it.request.accepts_old_disks = false; }),
+            Refusal::kDisksMayBeOld);
+  EXPECT_EQ(cause_with([](auto& it) { it.hosts["to"].file->has_torn_disks = true; }),
+            Refusal::kKeeperLacksDisks);
+  EXPECT_EQ(cause_with([](auto& it) { it.hosts["to"].file.reset(); }), Refusal::kKeeperLacksDisks);
+  EXPECT_EQ(cause_with([](auto& it) { it.saved = SettleFacts::kPersistent; }),
+            Refusal::kKeeperLacksDisks);
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -12,6 +12,7 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | a file of another domain, the distribution's firmware as a disk | `checked_xml` | the needs `alone` and `medium` call the same functions |
 | a data file that is another file, or is not allowed | `DestinationDisks` | it has the needs of a disk |
 | a copy with other content | `SourceDisks::check_copies` | the need `content` compares a sample, and then the planned hosts [read all of it](bugs/dry-run-misses-a-difference-outside-the-sample.md) |
+| local files that do not fit together, or share a path | `ArrivingFiles` | [adds them up](room-for-local-files.md) for each planned host |
 | a block job, a transient disk, a device that blocks migration | libvirt's Begin | calls Begin, unless the domain has a job |
 | a `before_move` hook that is missing or not executable | `MoveHooks::before_move` | looks for the program |
 | an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |

@@ -1,7 +1,6 @@
 #include "disks/directories.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include "base/error.h"
 #include "base/guarded_file.h"
 #include "base/units.h"
+#include "disks/space.h"
 #include "proto/disks.pb.h"
 
 namespace gangway::disks {
@@ -178,13 +178,7 @@ std::vector<Place> Directories::own_files(std::string_view extension) const {
 }
 
 void require_room(const File& file, uint64_t bytes, const Path& for_path) {
-  constexpr uint64_t kShareInReserve = 20, kLargestReserve = 10 * kGiB;
-  struct statvfs disk{};
-  if (::fstatvfs(file.descriptor(), &disk) != 0)
-    throw system_error("measuring the room for " + for_path.string());
-  const uint64_t free = disk.f_bavail * disk.f_frsize;
-  const uint64_t reserve =
-      std::min(disk.f_blocks * disk.f_frsize / kShareInReserve, kLargestReserve);
+  const auto [free, reserve] = space_around(file, for_path);
   if (free >= reserve && free - reserve >= bytes) return;
   throw Error(Error::kNoRoom,
               "has no room for {:.200}: it needs {} there and keeps {} in reserve, but {} are free",

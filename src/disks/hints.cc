@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/guarded_file.h"
 #include "disks/custody.h"
+#include "disks/old_copies.h"
 
 namespace gangway::disks {
 namespace {
@@ -117,6 +118,27 @@ void take_back_as_hint(const Place& place, const struct stat& placed, const std:
   const Place hint = place.beside(name);
   if (hint.status()) hint.remove();
   if (place.rename_to(hint) && !make_private(found)) hint.remove();
+}
+
+bool give_up_old_copies(const Directories& directories, const Hint& own_hint, const Path& path,
+                        const std::string& uuid, const std::string& sender, uint64_t lacking,
+                        uint64_t promised) {
+  if (has_room(own_hint.file, promised + lacking)) return false;
+  std::vector<OldCopy> own = old_copies_at(directories, path);
+  std::erase_if(own, [&](const OldCopy& old) {
+    return old.uuid != uuid || bytes_in({old}, own_hint.file) == 0;
+  });
+  const uint64_t freed = std::min(bytes_in(own, own_hint.file), lacking);
+  if (!has_room(own_hint.file, promised + lacking - freed)) return false;
+  const auto reused = std::ranges::find(own, sender, &OldCopy::new_host);
+  for (auto old = own.begin(); old != own.end(); ++old) {
+    if (old != reused) old->place.remove();
+  }
+  if (const auto status = reused != own.end() ? reused->place.status() : std::nullopt) {
+    own_hint.place.remove();
+    take_back_as_hint(reused->place, *status, own_hint.place.name);
+  }
+  return true;
 }
 
 // Until it has lost its other names and its owner, such a hint is never used.

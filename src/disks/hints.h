@@ -34,6 +34,13 @@ Hint open_hint(const Directories& directories, const Path& path, const std::stri
 uint64_t bytes_in_hints(const Directories& directories, const File& file);
 void free_room(const Directories& directories, const Image& own_hint, uint64_t bytes);
 
+// A returning disk's own old copies give way too, if only that makes room for the `lacking` bytes
+// beside those `promised` to others. The one that went to `sender` replaces `own_hint`, and the
+// rest are removed. Returns whether they have given way. The hint must then be opened again.
+bool give_up_old_copies(const Directories& directories, const Hint& own_hint, const Path& path,
+                        const std::string& uuid, const std::string& sender, uint64_t lacking,
+                        uint64_t promised);
+
 // Makes a hint of the file at that place, unless it has another name or a writer, or is no longer
 // as in `placed`.
 void take_back_as_hint(const Place& place, const struct stat& placed, const std::string& name);

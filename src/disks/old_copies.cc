@@ -3,6 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include <map>
+#include <ranges>
+
+#include "base/absent.h"
 #include "base/error.h"
 #include "base/guarded_file.h"
 
@@ -23,6 +27,11 @@ std::pair<std::string, std::string> split_name(const std::string& name) {
   return {name.substr(0, name.size() - rest.size()), rest};
 }
 
+OldCopy old_copy_named(const Place& old) {
+  const std::vector<std::string> parts = absl::StrSplit(split_name(old.name).second, '@');
+  return parts.size() >= 3 ? OldCopy{old, parts[0], parts[1]} : OldCopy{old, "", ""};
+}
+
 }  // namespace
 
 Place place_of_old_copy(const Place& own, const Place& hidden, const std::string& uuid,
@@ -36,32 +45,50 @@ std::vector<OldCopy> find_expired(const Directories& directories, Duration age) 
   for (const Place& old : directories.own_files(kOld)) {
     const auto status = old.status();
     if (!status || (age > 0s && (::time(nullptr) - status->st_ctim.tv_sec) * 1s < age)) continue;
-    const std::vector<std::string> parts = absl::StrSplit(split_name(old.name).second, '@');
-    expired.push_back(parts.size() >= 3 ? OldCopy{old, parts[0], parts[1]} : OldCopy{old, "", ""});
+    expired.push_back(old_copy_named(old));
   }
   return expired;
 }
 
-std::shared_ptr<const Image> find_old_copy(const Directories& directories, const Path& path,
-                                           const std::string& uuid, const std::string& sender) {
-  std::shared_ptr<const Image> latest;
+std::vector<OldCopy> old_copies_at(const Directories& directories, const Path& path) {
+  std::multimap<time_t, OldCopy, std::greater<>> by_time;
   // Nova removes an instance's folder, so its driver puts the old copies beside that.
   for (const Path& near : {path, path.parent_path().parent_path() / path.filename()}) {
     const auto place = directories.contain(near) ? directories.find(near) : std::nullopt;
     if (!place) continue;
-    for (const Path& each : std::filesystem::directory_iterator(name_of_open(*place->directory))) {
-      const Place old = place->beside(each.filename().native());
-      if (!old.name.starts_with(kOwnPrefix) ||
-          split_name(old.name).second != end_of_name(*place, uuid, sender)) {
+    for (const Path& each : list_or_absent(name_of_open(*place->directory))) {
+      if (!each.filename().native().starts_with(kOwnPrefix)) continue;
+      const OldCopy old = old_copy_named(place->beside(each.filename().native()));
+      if (split_name(old.place.name).second != end_of_name(*place, old.uuid, old.new_host))
         continue;
-      }
-      const File found = find_regular_file(old);
-      if (!found) continue;
-      const auto image = std::make_shared<const Image>(found, old.path, O_RDONLY);
-      if (!latest || image->status().st_ctime > latest->status().st_ctime) latest = image;
+      if (const auto status = old.place.status(); status && S_ISREG(status->st_mode))
+        by_time.emplace(status->st_ctime, old);
     }
   }
-  return latest;
+  const auto copies = std::views::values(by_time);
+  return {copies.begin(), copies.end()};
+}
+
+uint64_t bytes_in(const std::vector<OldCopy>& copies, const File& file) {
+  struct stat own{};
+  if (::fstat(file.descriptor(), &own) != 0) return 0;
+  uint64_t bytes = 0;
+  for (const OldCopy& old : copies) {
+    const auto status = old.place.status();
+    if (status && status->st_dev == own.st_dev && status->st_nlink == 1)
+      bytes += status->st_blocks * S_BLKSIZE;
+  }
+  return bytes;
+}
+
+std::shared_ptr<const Image> find_old_copy(const Directories& directories, const Path& path,
+                                           const std::string& uuid, const std::string& sender) {
+  for (const OldCopy& old : old_copies_at(directories, path)) {
+    if (old.uuid != uuid || old.new_host != sender) continue;
+    if (const File found = find_regular_file(old.place))
+      return std::make_shared<const Image>(found, old.place.path, O_RDONLY);
+  }
+  return nullptr;
 }
 
 }  // namespace gangway::disks

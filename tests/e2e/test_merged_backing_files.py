@@ -4,8 +4,9 @@ block commit, so the attempt aborts, and the next one finds that copy at the pat
 import libvirt
 import pytest
 from harness import needs_root, wait_for
-from local_files import DESTINATION, IMAGES, SOURCE, drive
+from local_files import DESTINATION, IMAGES, MIB, SOURCE, LocalFleet, drive
 from running_disks import RunningFleet
+from virt import move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -33,6 +34,58 @@ def test_the_copy_gives_way_to_the_disk(lab):
     released.set()
     assert drain.wait(300) == 0
     assert fleet.assert_whole_on_one_host() == DESTINATION
+
+
+def test_so_it_does_in_a_later_drain_of_a_later_daemon(lab):
+    fleet = RunningFleet(lab)
+    drain, released = end_a_backup_in_a_drain(fleet)
+    lab.gangway("drains", "cancel")
+    released.set()
+    drain.wait(300)
+    wait_for(lambda: not move_files(lab))
+    fleet.restart([DESTINATION])
+    assert "db.qcow2" in fleet.names(DESTINATION)
+    fleet.drain("r01")
+    assert fleet.assert_whole_on_one_host() == DESTINATION
+
+
+@pytest.mark.parametrize(
+    "base",
+    [
+        "its former disk",
+        "a template",
+        pytest.param("under an idle overlay", marks=pytest.mark.slow),
+    ],
+)
+def test_a_domain_returns_past_a_backing_file_only_if_that_is_its_own(lab, base):
+    fleet = LocalFleet(lab)
+    fleet.raw("db.raw", 64 * MIB)
+    if base == "a template":
+        fleet.overlay("top", IMAGES / "db.raw", "raw")
+        fleet.start(SOURCE, "db", devices=drive("top", form="qcow2"))
+    else:
+        fleet.start(SOURCE, "db", devices=drive("db.raw"))
+        fleet.tool(SOURCE, *"virsh snapshot-create-as db backup --disk-only --no-metadata".split())
+    left = fleet.digest(SOURCE, "db.raw")
+    fleet.wait_until_listed({"db": SOURCE})
+    fleet.drain("r01")
+    wait_for(lambda: not move_files(lab))
+    write = 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write -P 7 0 64k"'
+    fleet.tool(DESTINATION, "virsh", "qemu-monitor-command", "--hmp", "db", write)
+    fleet.tool(DESTINATION, *"virsh blockcommit db vda --active --pivot".split())
+    merged = fleet.digest(DESTINATION, "db.raw")
+    assert merged != left
+    if base == "under an idle overlay":
+        fleet.overlay("idle.qcow2", "db.raw", "raw")
+    lab.gangway("uncordon", "r01")
+    if base == "its former disk":
+        fleet.drain("r02")
+        wait_for(lambda: not move_files(lab))
+        assert fleet.digest(SOURCE, "db.raw") == merged
+        assert [fleet.digest(SOURCE, old) for old in fleet.hidden(SOURCE, "@db.raw.old")] == [left]
+    else:
+        assert "already has a file" in fleet.drain("r02", status=3)
+        assert fleet.digest(SOURCE, "db.raw") == left
 
 
 @pytest.mark.slow

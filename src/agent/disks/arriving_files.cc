@@ -1,11 +1,13 @@
 #include "agent/disks/arriving_files.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "base/absent.h"
 #include "base/guarded_file.h"
 #include "disks/custody.h"
 #include "disks/hints.h"
+#include "disks/left_bases.h"
 #include "disks/old_copies.h"
 
 namespace gangway::agent {
@@ -13,6 +15,8 @@ namespace {
 
 using guest::DomainHost;
 using proto::FileOpened;
+
+constexpr Duration kWaitForOthersCopy = 2s;  // its disk may hang
 
 }  // namespace
 
@@ -58,8 +62,7 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
   const auto is_free = [&] { return is_free_of(/*only_others=*/false); };
   while (!co_await host_.changed.until(is_free, now() + 1s)) check_wanted();
   path_ = path;
-  parts_.placed.note_use(path, domain_.uuid());
-  if (is_written && !is_staging()) co_await take_back_placed_file();
+  if (is_written && !is_staging()) co_await set_own_base_aside(request.identity());
 
   FileOpened opened;
   opened.set_next(co_await choose(request.identity()));
@@ -89,15 +92,35 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
   co_return opened;
 }
 
-Task<> ArrivingFiles::take_back_placed_file() {
-  const std::string& gang = record_.move().gang();
-  const std::optional<struct stat> placed = parts_.placed.take(path_, gang, domain_.uuid());
-  const auto is_in_use = [&](DomainHost& host) { return host.may_be_in_use(path_); };
-  if (!placed || co_await parts_.libvirt.run(is_in_use)) co_return;
+// A backing file that this domain has left here becomes an old copy of the disk that it now is.
+Task<> ArrivingFiles::set_own_base_aside(const std::string& identity) {
+  const std::string& uuid = domain_.uuid();
+  const auto is_own = [&] {
+    return parts_.directories.contain(path_) &&
+           disks::owner_of_base(parts_.directories.on_host(path_)) == uuid;
+  };
+  if (!co_await parts_.on_disk(is_own)) co_return;
+  const auto is_spare = [&](DomainHost& host) {
+    return host.identity_of(path_) != identity &&
+           host.check_needs({fmt::format("replace {} {}", uuid, path_.string())})[0].empty();
+  };
+  const auto reads_it = [&](const auto& each) {
+    const auto other = each.second.lock();
+    return other && other->domain_.uuid() != uuid &&
+           std::ranges::count(other->domain_.local_files(), path_.native(),
+                              &proto::LibvirtDomain::LocalFile::path) > 0;
+  };
+  // Another arrival that has compared it is no domain of this host yet, but may soon be one.
+  if (std::ranges::any_of(host_.by_move, reads_it) || !co_await parts_.libvirt.run(is_spare))
+    co_return;
+  const std::string hidden = disks::hidden_name(record_.move().id(), domain_, index_);
+  const std::string sender = source_.connection->peer().name;
   co_await parts_.on_disk([&] {
-    if (const auto place = parts_.directories.find(path_))
-      disks::take_back_as_hint(*place, *placed,
-                               disks::hint_name(gang, record_.definition(), index_));
+    const std::optional<disks::Place> base = parts_.directories.find(path_);
+    if (!base || !is_own()) return;
+    const disks::Place old = disks::place_of_old_copy(*base, base->beside(hidden), uuid, sender);
+    if (base->rename_to(old))
+      spdlog::info("its former backing file is now {}: uuid={}", old.path.string(), uuid);
   });
 }
 
@@ -139,8 +162,15 @@ proto::ChunksWritten ArrivingFiles::written() const {
   return sum;
 }
 
-// Other arrivals count as if they were on the same file system.
+// Other arrivals count as if they were on the same file system. One that is just making its copy
+// counts with its whole size, although its hint or old copy may have that room, so it is awaited.
 Task<> ArrivingFiles::make_copy(const proto::FileFacts& facts) {
+  const auto is_making = [](const auto& each) {
+    const auto other = each.second.lock();
+    return other && other->is_making_copy_;
+  };
+  co_await host_.changed.until([&] { return std::ranges::none_of(host_.by_move, is_making); },
+                               now() + kWaitForOthersCopy);
   const uint64_t allocated = std::min(facts.allocated_bytes(), disks::kLargestFile);
   uint64_t promised = 0;
   for (const auto& [move, weak] : host_.by_move) {
@@ -151,26 +181,39 @@ Task<> ArrivingFiles::make_copy(const proto::FileFacts& facts) {
   std::optional<disks::Image> reader;
   uint64_t missing = 0;
   const std::string sender = source_.connection->peer().name;
+  const bool is_written = domain_.local_files(index_).is_written();
   const auto make = [&] {
-    const disks::Hint hint =
-        disks::open_hint(parts_.directories, path_,
-                         disks::hint_name(record_.move().gang(), record_.definition(), index_));
+    const std::string name = disks::hint_name(record_.move().gang(), record_.definition(), index_);
+    disks::Hint hint = disks::open_hint(parts_.directories, path_, name);
+    const auto count_lacking = [&] {
+      return allocated -
+             std::min(reader.emplace(hint.file, path_, O_RDONLY).allocated_bytes(), allocated);
+    };
     try {
-      reader.emplace(hint.file, path_, O_RDONLY);
-      const uint64_t lacking = allocated - std::min(reader->allocated_bytes(), allocated);
+      uint64_t lacking = count_lacking();
       if (!is_staging()) disks::free_room(parts_.directories, *reader, promised + lacking);
+      if (is_written && !is_staging() &&
+          disks::give_up_old_copies(parts_.directories, hint, path_, domain_.uuid(), sender,
+                                    lacking, promised)) {
+        spdlog::info("the old copy of {} has given way to it: uuid={}", path_.string(),
+                     domain_.uuid());
+        hint = disks::open_hint(parts_.directories, path_, name);
+        lacking = count_lacking();
+      }
       disks::require_room(reader->file(), promised + lacking, path_);
       missing = start.emplace(hint.place, hint.file, path_, facts).copy->missing_bytes();
-      if (domain_.local_files(index_).is_written()) {
+      if (is_written)
         start->old_copy = disks::find_old_copy(parts_.directories, path_, domain_.uuid(), sender);
-      }
     } catch (const Error&) {
       hint.place.remove();
       throw;
     }
   };
+  is_making_copy_ = true;
   const auto error = co_await try_await(parts_.on_disk(make));
   promised_bytes_[index_] = missing;
+  is_making_copy_ = false;
+  host_.changed.notify();
   if (error) throw refusal(error->what());
   copy_ = std::make_shared<IncomingCopy>(parts_, source_, index_, std::move(*start));
   copy_->share(std::move(*reader));
@@ -234,10 +277,12 @@ Task<FileOpened> ArrivingFiles::close(proto::CloseFile /*request*/) {
     add(copy->written(), of_read_files_);
     const bool is_placed = co_await copy->name_as(
         [&] { return parts_.directories.make(path_, copy->copy().facts()); });
-    const struct stat status = co_await parts_.on_disk([&] { return copy->copy().status(); });
-    // A manager may use any base that it finds, before it defines a domain on it.
-    if (is_placed && domain_.manager().empty())
-      parts_.placed.add(path_, record_.move().gang(), domain_.uuid(), status);
+    const struct stat status = co_await parts_.on_disk([&] {
+      // A manager may use any base that it finds, before it defines a domain on it.
+      if (is_placed && domain_.manager().empty())
+        disks::note_base_of(domain_.uuid(), name_of_open(copy->copy().file()));
+      return copy->copy().status();
+    });
     // A running domain's move compares the two files, and waits only briefly for their digests.
     if (!is_placed || !domain_.is_shut_off()) {
       to_compare_.push_back(index_);

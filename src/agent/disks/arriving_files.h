@@ -17,7 +17,7 @@ struct Arrivals {
   std::map<std::string, std::shared_ptr<RackChunks>> by_gang{};
   // By gang: the read-only files that it has staged, which other domains need not stage again.
   std::map<std::string, std::set<std::string>> staged{};
-  CondVar changed{};  // a path has become free
+  CondVar changed{};  // a path has become free, or a copy has been made
 };
 
 // The destination's end of the copy of one domain's local files: see proto/disks.proto. The source
@@ -58,7 +58,7 @@ class ArrivingFiles {
   void check_wanted() const;
   Error refusal(const std::string& reason) const;
   bool is_bringing(const Path& path) const;
-  Task<> take_back_placed_file();
+  Task<> set_own_base_aside(const std::string& identity);
   Task<proto::FileOpened::Next> choose(const std::string& identity);
   Task<> make_copy(const proto::FileFacts& facts);
   std::shared_ptr<IncomingCopy> find_copy(uint32_t index) const;
@@ -78,6 +78,7 @@ class ArrivingFiles {
   int index_ = 0;  // the next two are of that file
   Path path_;      // empty until no other move brings it
   std::shared_ptr<IncomingCopy> copy_;
+  bool is_making_copy_ = false;
 
   std::deque<int> to_compare_;              // read-only files that have their names here
   std::map<Path, struct stat> read_files_;  // as they were when they were placed or compared

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "agent/disks/disk_queue.h"
-#include "agent/disks/placed_files.h"
 #include "agent/domains/libvirt.h"
 #include "disks/image.h"
 #include "move/host.h"
@@ -81,7 +80,6 @@ class DiskParts {
   const disks::Directories directories;
   const Path run_dir;
   DiskQueue queue;
-  PlacedFiles placed{host.member};
   // Of all moves, for their memory. A first copy's batch keeps its turn while a pause holds it
   // back.
   struct Turns {

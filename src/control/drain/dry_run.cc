@@ -7,8 +7,7 @@
 #include "control/fleet/accepted_store.h"
 #include "control/fleet/inactive_domains.h"
 #include "control/nova/hooks.h"
-#include "control/plan/copy_comparison.h"
-#include "control/plan/nova_scheduler.h"
+#include "control/plan/checked_plan.h"
 #include "control/recover/domain_troubles.h"
 #include "control/recover/guest_state.h"
 #include "control/recover/uncommitted_moves.h"
@@ -24,11 +23,6 @@ namespace {
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
 constexpr int kMostPlansForDeadline = 3;
 constexpr uint64_t kNoCap = 100'000'000'000'000;
-// These count from the dry run's start. `gangway` waits 30 s for a plan.
-constexpr Duration kWaitForReadings = 10s;
-constexpr Duration kWaitForHosts = 20s;
-constexpr Duration kWaitForAnswers = 22s;
-constexpr Duration kAskAgain = 250ms;
 // libvirt stops and resumes a domain, and QEMU saves and loads its devices. The smallest domain has
 // needed several times this: see journal/bugs/dry-run-accepts-a-pause-that-no-domain-can-meet.md.
 constexpr Duration kLeastPauseOfDomain = 10ms;
@@ -235,56 +229,6 @@ std::string why_it_cannot_leave(const proto::GuestRecord& guest, const std::stri
   return is_refused && !listed.empty() ? ledger::why_it_must_stay(guest.definition()) : unmovable;
 }
 
-// A plan whose destinations have said that they could run their domains. It waits for a late host
-// only if some domain has no other.
-Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest request,
-                        Time began) {
-  const Time deadline = began + kWaitForHosts;
-  HostChecks& checks = survey.hosts();
-  for (;;) {
-    const uint64_t news = checks.news();
-    Plan plan = co_await make_plan(cluster, survey, request);
-    check_hosts(plan, checks);
-    const bool lacks_hosts = std::ranges::any_of(plan.steps, &Plan::Step::may_fit_later);
-    const auto has_answers = [&] {
-      const bool is_outdated = checks.news() != news;
-      return lacks_hosts && !is_outdated ? !checks.is_asking() : !checks.awaits_prompt_answers();
-    };
-    co_await cluster.term.until(has_answers, deadline - now());
-    if (checks.news() == news || now() >= deadline)
-      co_await ask_nova_scheduler(cluster, plan, checks, began);
-    for (const Plan::Step& step : plan.steps) {
-      const api::PlannedMove& move = step.move;
-      if (move.destination().empty() || checks.accepts(move.guest(), move.destination())) continue;
-      plan.totals.add_obstacles(fmt::format("{}: {} has not said whether it could run it",
-                                            move.guest(), move.destination()));
-    }
-    if ((checks.news() == news && plan.totals.obstacles().empty()) || now() >= deadline)
-      co_return plan;
-  }
-}
-
-// A plan whose destinations have the same base images as its sources. What is still unknown when
-// the time is up becomes an obstacle.
-Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, PlanRequest request,
-                                 Time began) {
-  Plan plan = co_await checked_plan(cluster, survey, request, began);
-  for (;;) {
-    const CopyComparison copies =
-        co_await compare_copies(cluster, survey.hosts(), plan, began + kWaitForAnswers);
-    if (copies.undecided.empty() || now() > began + kWaitForReadings || cluster.term.over()) {
-      for (const auto& [guest, reason] : copies.undecided)
-        plan.totals.add_obstacles(fmt::format("{}: {}", guest, reason));
-      co_return plan;
-    }
-    if (copies.ruled_out.empty()) {
-      co_await sleep(kAskAgain);
-      continue;
-    }
-    plan = co_await checked_plan(cluster, survey, request, began);
-  }
-}
-
 PlannedNames names_in(const Records& records, const Plan& plan) {
   PlannedNames names;
   for (const Plan::Step& step : plan.steps) {
@@ -379,11 +323,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       }
     }
   }
-  Plan plan = co_await plan_with_same_copies(cluster, survey, request, began);
-  // Definitions move last, so they give way to running domains of their names.
+  Plan plan = co_await make_checked_plan(cluster, survey, request, began);
+  // Definitions move last, so they give way to running domains, for their names and their files.
   const PlannedNames running = names_in(cluster.records, plan);
   const auto clashes = [&](auto& each) {
-    return running.contains({each.destination(), each.guest()});
+    return running.contains({each.destination(), each.guest()}) ||
+           (each.disk_bytes() > 0 && has(std::views::keys(running), each.destination()));
   };
   if (std::ranges::any_of(definitions.list, clashes))
     definitions = co_await foresee_definitions(cluster, drain, running, began + kWaitForAnswers);

@@ -4,8 +4,11 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "disks/left_bases.h"
 #include "libvirt/checks/local_files.h"
+#include "libvirt/checks/local_room.h"
 #include "libvirt/checks/needs.h"
+#include "libvirt/checks/own_bases.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/mounts.h"
 
@@ -26,6 +29,11 @@ std::string why_unmet(virConnectPtr connection, Needs& host, const std::string& 
   std::string kind, first, path;
   words >> kind;
   if (kind == "carried") return why_not_carried(connection, need, directories, allowed);
+  if (kind == "room") return tell_room(CarriedFile(need), directories);
+  if (kind == "replace" && std::getline((words >> first).ignore(), path, '\0')) {
+    const bool is_spare = is_spare_base(connection, path, mark_of(first), directories);
+    return is_spare && disks::owner_of_base(path) == first ? "" : "may need that file";
+  }
   if (kind == "optional" || kind == "duplicate" || kind == "whole") {
     // A move allows a true copy in those directories, so it must be compared.
     Allowed wider = allowed;

@@ -7,9 +7,10 @@
 #include "base/absent.h"
 #include "base/guarded_file.h"
 #include "disks/custody.h"
-#include "disks/hints.h"
 #include "libvirt/checks/foresight.h"
+#include "libvirt/checks/local_room.h"
 #include "libvirt/checks/neighbours.h"
+#include "libvirt/checks/own_bases.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/belongings.h"
@@ -330,37 +331,27 @@ bool may_be_in_use(virConnectPtr connection, const Path& path) {
 // Any host can have this asked. So it tells nothing of a file that no domain could bring or use.
 std::string why_not_carried(virConnectPtr connection, const std::string& need,
                             const disks::Directories& directories, const Allowed& allowed) {
-  std::istringstream words(need);
-  std::string kind, use, version, name;
-  uint64_t bytes = 0;
-  std::getline((words >> kind >> use >> bytes >> version).ignore(), name, '\0');
-  const Path path = name, theirs = version;
+  const CarriedFile file(need);
+  const Path& path = file.path;
+  const std::string &use = file.use, &name = path.native();
   std::string forbidden = why_forbidden(fmt::format("{} {}", use, name), allowed);
-  if (storage_identity(path) == theirs.parent_path().string()) return forbidden;
+  if (storage_identity(path) == file.identity) return forbidden;
   std::error_code ignored;
   if (use == "read" && (forbidden.empty() || directories.contain(path)) &&
       std::filesystem::is_regular_file(path, ignored)) {
     const std::string own = sample_of(path);
-    if (own.empty() || own == theirs.filename()) return "";
+    if (own.empty() || own == file.sample) return "";
     return fmt::format("has another base image or medium at {:.200}, with other content", name);
   }
   std::string uuid;
   for (const DomainHandle& domain : list_domains(connection, 0)) {
-    if (mark_of(uuid_of(domain.get())) == theirs.filename()) uuid = uuid_of(domain.get());
+    if (mark_of(uuid_of(domain.get())) == file.sample) uuid = uuid_of(domain.get());
   }
-  if (std::string reason = why_no_place(connection, path, directories, uuid); !reason.empty())
-    return reason;
-  try {
-    const File directory = directories.nearest_directory(path);
-    if (!disks::has_room(directory, bytes) &&
-        !disks::has_room(directory,
-                         bytes - std::min(bytes, disks::bytes_in_hints(directories, directory)))) {
-      disks::require_room(directory, bytes, path);
-    }
-  } catch (const Error& error) {
-    return error.what();
+  if (use != "write" || !is_spare_base(connection, path, file.sample, directories)) {
+    if (std::string reason = why_no_place(connection, path, directories, uuid); !reason.empty())
+      return reason;
   }
-  return "";
+  return why_no_room(file, directories);
 }
 
 Headers check_headers(virConnectPtr connection, pugi::xml_node definition, uint64_t move,

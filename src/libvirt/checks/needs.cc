@@ -169,11 +169,13 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "ceph") return "Ceph";
   if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
-  if (std::string use, bytes, version; kind == "carried" && words >> use >> bytes >> version)
+  if (std::string use, bytes, version;
+      (kind == "carried" || kind == "room") && words >> use >> bytes >> version)
     return Path(rest(words)).parent_path();
   const bool is_of_content =
       Set{"content", "optional", "original", "duplicate", "whole"}.contains(kind);
-  if (is_of_content || Set{"storage", "copy", "volume", "alone", "label"}.contains(kind)) {
+  if (is_of_content ||
+      Set{"storage", "copy", "volume", "alone", "label", "replace"}.contains(kind)) {
     word(words);
   } else if (!Set{"file", "read", "write", "medium", "listed", "variables"}.contains(kind)) {
     return "";

@@ -1,4 +1,5 @@
 #include "libvirt/migration/outgoing.h"
+#include "libvirt/checks/own_bases.h"
 
 #include <spdlog/spdlog.h>
 
@@ -306,6 +307,7 @@ void Outgoing::end_attempt() {
 }
 
 void Outgoing::confirm(bool undefine) {
+  if (!tracked_.empty()) note_former_disks(uuid_, memory_.process(), disks_.offered());
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr);
   try {

@@ -1,0 +1,86 @@
+#include "libvirt/checks/own_bases.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+
+#include <nlohmann/json.hpp>
+
+#include "disks/hints.h"
+#include "disks/image.h"
+#include "disks/left_bases.h"
+#include "guest/process/procfs.h"
+#include "libvirt/checks/local_files.h"
+#include "libvirt/checks/neighbours.h"
+#include "libvirt/storage/identity.h"
+#include "libvirt/storage/qcow2.h"
+
+namespace gangway::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+// libvirt gives a file one -blockdev, and its format another unless that is raw.
+std::set<Path> files_opened_to_write(const std::string& arguments) {
+  std::map<json, json> files;  // by node
+  std::set<Path> written;
+  std::string option;
+  const std::vector<std::string> words = absl::StrSplit(arguments, '\0');
+  for (const std::string& word : words) {
+    if (std::exchange(option, word) != "-blockdev") continue;
+    json node = json::parse(word, nullptr, /*allow_exceptions=*/false);
+    if (!node.is_object()) continue;
+    if (node["driver"] == "file") files[node["node-name"]] = node["filename"];
+    const json& file = files[node[node["driver"] == "file" ? "node-name" : "file"]];
+    if (node["read-only"] == false && file.is_string()) written.insert(file.get<std::string>());
+  }
+  return written;
+}
+
+// An overlay that no domain names may yet be used, and so may another domain's old copy.
+bool has_overlay_of_others(const Path& base, const std::string& uuid,
+                           const disks::Directories& directories) {
+  for (const Path& top : directories.paths()) {
+    if (!fs::exists(top)) continue;
+    for (const fs::directory_entry& each : fs::recursive_directory_iterator(top)) {
+      const std::string name = each.path().filename();
+      const bool is_own = name.starts_with(disks::kOwnPrefix) &&
+                          (name.ends_with(disks::kHint) || absl::StrContains(name, uuid + "@"));
+      const std::optional<Qcow2Header> header = is_own ? std::nullopt : header_of(each.path());
+      if (!header || disks::owner_of_base(each.path()) == uuid) continue;
+      for (const Path& named : {header->backing_file, header->data_file}) {
+        if (!named.empty() && file_id(named) == file_id(base)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void note_former_disks(const std::string& uuid, const guest::Process& qemu,
+                       const std::vector<OpenDisk>& files) try {
+  const auto is_base = [](const OpenDisk& file) { return !file.facts.written(); };
+  if (std::ranges::none_of(files, is_base)) return;
+  const std::set<Path> disks =
+      files_opened_to_write(guest::procfs::read(qemu.pid(), "cmdline").value_or(""));
+  for (const OpenDisk& file : files) {
+    if (is_base(file) && disks.contains(file.path) && is_on_own_disk(file.path))
+      disks::note_base_of(uuid, file.descriptor);
+  }
+} catch (const std::runtime_error&) {
+  return;  // such a file then stays in the way
+}
+
+bool is_spare_base(virConnectPtr connection, const Path& path, const std::string& mark,
+                   const disks::Directories& directories) {
+  const std::string uuid = directories.contain(path) ? disks::owner_of_base(path) : "";
+  if (uuid.empty() || mark_of(uuid) != mark) return false;
+  const std::optional<disks::Place> place = directories.find(path);
+  const File found = place ? disks::find_regular_file(*place) : File();
+  return found && !disks::Image(found, path, O_RDONLY).is_open_for_writing() &&
+         !may_be_in_use(connection, path) && !has_overlay_of_others(path, uuid, directories);
+}
+
+}  // namespace gangway::libvirt

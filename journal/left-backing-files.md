@@ -3,7 +3,7 @@
 **The problem.** Backing files stay on a host, since they may be templates. After a backup's snapshot is merged, such a file is at the path of its domain's disk, and the host refuses that domain.
 It happened [after an aborted move](bugs/aborted-move-leaves-a-backing-file-in-the-way.md), and [on a return](bugs/own-backing-file-blocks-a-return.md). If any domain could replace a file, any host could replace another's templates.
 
-**The design.** The host that has the file notes whose it is, in the extended attribute `trusted.gangway.base-of`, with the file's inode, size and time. It does so in two cases, and from its own knowledge alone:
+**The design.** The host that has the file notes whose it is, in the extended attribute `trusted.gangway.base-of`, with a checksum of the file's inode, size and time. It does so in two cases, and from its own knowledge alone:
 
 - a move has made the file, for that domain;
 - the domain leaves, and its QEMU was started with that file as a writable disk.

@@ -4,19 +4,24 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include "disks/hints.h"
+
 namespace gangway::disks {
 namespace {
 
 constexpr char kAttribute[] = "trusted.gangway.base-of";
 constexpr size_t kMaxNoteBytes = 256;
 
-// A file with a second name has been taken up by somebody.
+// A file with a second name has been taken up by somebody. The note is short enough for an inode
+// of ext4, so that it takes no block.
 std::string version_at(const Path& file) {
   struct stat status{};
   if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1)
     return "";
-  return fmt::format("{} {} {}.{} ", status.st_ino, status.st_size, status.st_mtim.tv_sec,
-                     status.st_mtim.tv_nsec);
+  const auto [inode, size, seconds, nanoseconds] = version_of(status);
+  const uint64_t hash =
+      page::hash_text(fmt::format("{} {} {}.{}", inode, size, seconds, nanoseconds));
+  return fmt::format("{:08x}", static_cast<uint32_t>(hash));
 }
 
 }  // namespace

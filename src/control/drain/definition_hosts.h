@@ -1,4 +1,4 @@
-// Chooses the host to which a shut-off domain's definition goes. Loop only.
+// Says which hosts have room for a shut-off domain. Loop only.
 #pragma once
 
 #include "control/drain/definitions.h"
@@ -18,10 +18,9 @@ std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::Drai
                                    const proto::GuestDefinition& guest,
                                    const Definitions::Given& given, const Names& failed);
 
-// The first of them that can take it, which is noted in `given`, and for a dry run in `planned`.
-// Throws Error::kInvalid if none can, and Error::kUnknown if one has not said.
-Task<std::string> choose_host(ClusterView& cluster, std::vector<std::string> hosts,
-                              proto::GuestDefinition guest, Definitions::Given& given,
-                              PlannedDomains* planned = nullptr);
+// Books its local files there. Throws Error::kInvalid if they do not fit beside the others, and
+// Error::kUnknown if the host does not say.
+Task<> require_room(ClusterView& cluster, std::string host, const proto::GuestDefinition& guest,
+                    PlannedDomains& planned);
 
 }  // namespace gangway::control

@@ -7,6 +7,7 @@
 #include "ledger/rules/bounded_lists.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
+#include "ledger/rules/questions.h"
 #include "proto/definitions.pb.h"
 
 namespace gangway::control {
@@ -99,6 +100,75 @@ Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
   if (!guest.libvirt().obstacle().empty())
     throw Error(Error::kInvalid, "{}", guest.libvirt().obstacle());
   co_return guest;
+}
+
+// The hosts that must have no other member of its group, if it is to go to this one.
+Names hosts_too_near(const ClusterView& cluster, const std::string& group,
+                     const std::string& host) {
+  if (!cluster.is_exclusive(group)) return {};
+  if (!cluster.wants_separate_racks(group)) return {host};
+  Names rack = cluster.records.hosts_in(cluster.records.rack_of(host));
+  std::erase_if(rack, [&](const std::string& each) { return !cluster.records.has_libvirt(each); });
+  return rack;
+}
+
+// Throws Error::kInvalid if the host does not meet them, and Error::kUnknown if it does not say.
+Task<> require_met(ClusterView& cluster, std::string host, std::vector<std::string> needs) {
+  const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
+  if (!unmet) throw Error(Error::kUnknown, "{} has not said whether it could run it", host);
+  for (const std::string& reason : *unmet) {
+    if (!reason.empty()) throw Error(Error::kInvalid, "no host could run it: {} {}", host, reason);
+  }
+}
+
+// Only a host knows the groups of its shut-off domains. It knows only the domains that it has by
+// now, so `given` has the others, and a dry run keeps `planned` too.
+Task<> place_on(ClusterView& cluster, std::string host, const proto::GuestDefinition& guest,
+                Definitions::Given& given, PlannedDomains* planned) {
+  const proto::LibvirtDomain& domain = guest.libvirt();
+  const Names near = hosts_too_near(cluster, guest.group(), host);
+  const auto gets_another = [](const std::string& to, const char* what) {
+    return Error(Error::kInvalid, "no host could run it: {} is to get another domain of that {}",
+                 to, what);
+  };
+  for (const std::string& each : near) {
+    if (!cluster.racks.live(each))
+      throw Error(Error::kUnknown, "{} is silent, and may have another domain of its group", each);
+  }
+  for (const auto& [uuid, other] : given) {
+    if (uuid != domain.uuid() && other.group == guest.group() && near.contains(other.host))
+      throw gets_another(other.host, "group");
+  }
+  given[domain.uuid()] = {host, guest.group(), guest.memory_bytes()};  // others are choosing too
+  std::vector<std::string> needs = ledger::needs_to_ask(domain);
+  needs.push_back(ledger::need_of_name(domain));
+  co_await require_met(cluster, host, needs);
+  needs = {"apart " + guest.group()};
+  for (const std::string& each : near) {
+    if (!cluster.inventory.listing(each).domains.contains(domain.uuid()))
+      co_await require_met(cluster, each, needs);
+  }
+  if (planned == nullptr) co_return;
+  if (!planned->names.emplace(host, domain.name()).second) throw gets_another(host, "name");
+  if (const auto error = co_await try_await(require_room(cluster, host, guest, *planned))) {
+    planned->names.erase({host, domain.name()});
+    throw Error(*error);
+  }
+}
+
+Task<std::string> choose_host(ClusterView& cluster, std::vector<std::string> hosts,
+                              proto::GuestDefinition guest, Definitions::Given& given,
+                              PlannedDomains* planned = nullptr) {
+  Error refusal(Error::kInvalid,
+                "no permitted host with libvirt is live and has room to start it{}",
+                cluster.is_exclusive(guest.group()) ? " apart from its group" : "");
+  for (const std::string& host : hosts) {
+    const auto error = co_await try_await(place_on(cluster, host, guest, given, planned));
+    if (!error) co_return host;
+    given.erase(guest.libvirt().uuid());
+    if (refusal.kind() == Error::kInvalid) refusal = *error;
+  }
+  throw Error(refusal);
 }
 
 api::Straggler entry_of(const Domain& domain, const std::string& reason) {

@@ -31,7 +31,8 @@ std::string why_unmet(virConnectPtr connection, Needs& host, const std::string& 
   if (kind == "carried") return why_not_carried(connection, need, directories, allowed);
   if (kind == "room") return tell_room(CarriedFile(need), directories);
   if (kind == "replace" && std::getline((words >> first).ignore(), path, '\0')) {
-    const bool is_spare = is_spare_base(connection, path, mark_of(first), directories);
+    const bool is_spare =
+        is_idle_base(path, mark_of(first), directories) && !may_be_in_use(connection, path);
     return is_spare && disks::owner_of_base(path) == first ? "" : "may need that file";
   }
   if (kind == "optional" || kind == "duplicate" || kind == "whole") {

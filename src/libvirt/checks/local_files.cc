@@ -347,7 +347,8 @@ std::string why_not_carried(virConnectPtr connection, const std::string& need,
   for (const DomainHandle& domain : list_domains(connection, 0)) {
     if (mark_of(uuid_of(domain.get())) == file.sample) uuid = uuid_of(domain.get());
   }
-  if (use != "write" || !is_spare_base(connection, path, file.sample, directories)) {
+  if (use != "write" || !is_idle_base(path, file.sample, directories) ||
+      may_be_in_use(connection, path)) {
     if (std::string reason = why_no_place(connection, path, directories, uuid); !reason.empty())
       return reason;
   }

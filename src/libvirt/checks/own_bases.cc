@@ -10,7 +10,6 @@
 #include "disks/image.h"
 #include "disks/left_bases.h"
 #include "guest/process/procfs.h"
-#include "libvirt/checks/local_files.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/qcow2.h"
@@ -73,14 +72,14 @@ void note_former_disks(const std::string& uuid, const guest::Process& qemu,
   return;  // such a file then stays in the way
 }
 
-bool is_spare_base(virConnectPtr connection, const Path& path, const std::string& mark,
-                   const disks::Directories& directories) {
+bool is_idle_base(const Path& path, const std::string& mark,
+                  const disks::Directories& directories) {
   const std::string uuid = directories.contain(path) ? disks::owner_of_base(path) : "";
   if (uuid.empty() || mark_of(uuid) != mark) return false;
   const std::optional<disks::Place> place = directories.find(path);
   const File found = place ? disks::find_regular_file(*place) : File();
   return found && !disks::Image(found, path, O_RDONLY).is_open_for_writing() &&
-         !may_be_in_use(connection, path) && !has_overlay_of_others(path, uuid, directories);
+         !has_overlay_of_others(path, uuid, directories);
 }
 
 }  // namespace gangway::libvirt

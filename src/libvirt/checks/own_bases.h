@@ -15,8 +15,8 @@ namespace gangway::libvirt {
 void note_former_disks(const std::string& uuid, const guest::Process& qemu,
                        const std::vector<OpenDisk>& files);
 
-// `mark` is as in neighbours.h. It is for the work of a Connection's call, and throws Error.
-bool is_spare_base(virConnectPtr connection, const Path& path, const std::string& mark,
-                   const disks::Directories& directories);
+// `mark` is as in neighbours.h. It looks only at files, so the caller must also ask
+// may_be_in_use() of local_files.h. It throws Error.
+bool is_idle_base(const Path& path, const std::string& mark, const disks::Directories& directories);
 
 }  // namespace gangway::libvirt

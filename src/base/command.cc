@@ -97,6 +97,16 @@ File open_process(pid_t child) {
   return File(static_cast<int>(::syscall(SYS_pidfd_open, child, 0)));
 }
 
+// A job that the program has left running would die of its next line if nobody read the pipe. The
+// reader is a process, since the job may outlive this one.
+void discard_later_output(const File& output) {
+  pollfd state{output.descriptor(), 0};
+  if (::poll(&state, 1, 0) == 1) return;  // it has no writer left
+  const File nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+  if (pid_t reader = 0; start(reader, {"/bin/sh", "-c", "exec cat <&3"}, {}, nowhere, output) == 0)
+    std::thread(reap, reader).detach();
+}
+
 // Runs kWatch. When this object ends, or this process, it kills the program unless that is spared.
 class Watcher {
  public:
@@ -158,6 +168,7 @@ CommandResult run_command(std::vector<std::string> command, std::vector<std::str
     return {.output = "it did not end within " + format_duration(timeout)};
   }
   watcher->spare();  // what it has left running is meant to
+  discard_later_output(output);
   const int status = reap(child);
   if (!WIFEXITED(status)) return {.output = "it was killed"};
   absl::StripAsciiWhitespace(&printed);

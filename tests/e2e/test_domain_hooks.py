@@ -7,7 +7,7 @@ import signal
 
 import libvirt
 import pytest
-from domains import Fleet
+from domains import Fleet, xml
 from gangway_lab import processes
 from harness import needs_root, wait_for
 from libvirt_relay import IS_ACTIVE, relay_calls
@@ -48,6 +48,29 @@ def test_a_hook_can_veto_and_one_that_fails_or_hangs_harms_no_guest(lab):
         assert fleet.copies(name) == {SOURCE: RUNNING}
     moved = f"free moved {fleet.running()['free']}"
     wait_for(lambda: records() == [moved, f"hung stayed {SOURCE}", f"vetoed stayed {SOURCE}"])
+
+
+@pytest.mark.long
+def test_the_second_hook_is_told_where_a_shut_off_domain_is_defined(lab):
+    fleet, records = with_hooks(lab, [], "[ $GANGWAY_DOMAIN = free ]")
+    for name in "free", "vetoed":
+        fleet.connection(SOURCE).defineXML(xml(name))
+    wait_for(lambda: all(name in fleet.drain("r01", "--dry-run") for name in ("free", "vetoed")))
+    fleet.drain("r01", "--move-definitions", status=3)
+    (host,) = set(fleet.copies("free")) - {SOURCE}
+    wait_for(lambda: len(set(records())) == 2)
+    assert set(records()) == {f"free stopped {host}", f"vetoed stopped {SOURCE}"}
+
+
+@pytest.mark.slow
+def test_a_drain_waits_for_hooks_that_take_turns(lab):
+    """Eight run at once, so the last ends over a minute after the last move."""
+    fleet, names = Fleet(lab, hosts=(1, 1)), [f"web-{number}" for number in range(20)]
+    fleet.configure([SOURCE], "hooks", timeout="45s", after_move=["sleep", "40"])
+    for name in names:
+        fleet.connection(SOURCE).defineXML(xml(name).replace(">32<", ">8<")).create()
+    fleet.wait_until_listed(dict.fromkeys(names, SOURCE))
+    assert "Safe to switch off" in fleet.drain("r01")
 
 
 def gate_in(lab):

@@ -59,10 +59,11 @@ bool MoveHooks::runs_after(const proto::MoveFile& move) const {
   return !settings_.after_move.empty() && !ledger::is_of_upgrade(move);
 }
 
-Task<> MoveHooks::after_move(proto::MoveFile move, std::string host) {
+Task<> MoveHooks::after_move(proto::MoveFile move, std::string host, std::string keeper) {
   if (!runs_after(move)) co_return;
   std::vector<std::string> environment = environment_of(move);
-  environment.push_back("GANGWAY_HOST=" + host);
+  const bool is_only_defined = host.empty() && move.guest().libvirt().is_shut_off();
+  environment.push_back("GANGWAY_HOST=" + (is_only_defined ? keeper : host));
   environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()            ? "stopped"
                                                           : host == move.source() ? "stayed"
                                                                                   : "moved"));

@@ -25,8 +25,9 @@ class MoveHooks {
   // As much of that as is known without running the hook, which may act. It blocks, on any thread.
   std::string foresee_veto() const;
   bool runs_after(const proto::MoveFile& move) const;
-  // `host` is where the guest runs now, and empty if it has stopped.
-  Task<> after_move(proto::MoveFile move, std::string host);
+  // `host` is where the guest runs now, and empty if it has stopped. `keeper` has its
+  // definition.
+  Task<> after_move(proto::MoveFile move, std::string host, std::string keeper);
 
  private:
   const HookSettings settings_;

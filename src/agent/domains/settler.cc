@@ -435,7 +435,7 @@ Task<> Settler::release(bool start) {
     std::string host = runs ? record_->owner() : "";
     if (!has_won && parts_.hooks.runs_after(file_))
       host = co_await parts_.ledger.unfenced().locate_domain(move_);
-    co_await parts_.hooks.after_move(file_, host);
+    co_await parts_.hooks.after_move(file_, host, record_->owner());
   }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)
     co_await parts_.libvirt.run([&](DomainHost& host) { host.tidy_disks(domain_); });

@@ -42,6 +42,13 @@ bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
   });
 }
 
+size_t unsettled_ends(const DrainState& state) {
+  size_t ends = 0;
+  for (const std::string& name : state.cluster.records.moves_of(state.id()))
+    ends += state.cluster.ledger.moves.find(name)->domain().unsettled_size();
+  return ends;
+}
+
 }  // namespace
 
 void Closer::step() {
@@ -101,7 +108,8 @@ bool Closer::is_empty() const {
 // been started is about to be listed, and then moved. Another drain's log is on its way to a new
 // mirror. A destination that is silent may be back in a moment.
 Task<SafetyEvidence> Closer::wait_for_hosts() {
-  const Time deadline = now() + kHostsWait;
+  Time deadline = now() + kHostsWait;
+  size_t unsettled = unsettled_ends(state_);
   state_.losses.forget_answers();
   for (Duration rest = kFirstHostsPoll;; rest = std::min(2 * rest, kHostsPollInterval)) {
     SafetyEvidence evidence;
@@ -112,6 +120,11 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
     questions.start(
         [&]() -> Task<> { sightings_ = co_await look_at_guests(cluster_, state_.record); });
     co_await questions.join();
+    // A source's hooks take turns, and each ends within this time.
+    if (const size_t left = unsettled_ends(state_); left < unsettled) {
+      unsettled = left;
+      deadline = now() + kHostsWait;
+    }
     // Paused copies are not worth a wait if the drain cannot end as safe anyway.
     if (!evidence.with_spare_copies.empty() &&
         !why_not_emptied(cluster_.records, state_.record).empty()) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
+#include "support/scratch.h"
 
 namespace gangway {
 namespace {
@@ -39,6 +40,15 @@ TEST(Command, ThatWouldDieWithUsLeadsItsGroupAndMayLeaveProcessesBehind) {
   EXPECT_EQ(run("kill -s 0 -- -$$ && exit 3").status, 3);
   const pid_t left = std::stoi(run("sleep 100 & echo $!").output);
   EXPECT_EQ(run(fmt::format("grep -qv ') Z ' /proc/{0}/stat && kill {0}", left)).status, 0);
+}
+
+TEST(Command, LeavesAJobThatCanGoOnPrinting) {
+  const Scratch folder;
+  const std::string go = folder / "go", status = folder / "status";
+  ASSERT_EQ(shell(fmt::format("mkfifo {} {}", go, status)).status, 0);
+  const std::string job = fmt::format("read line <{}; seq 100000; echo $? >{}", go, status);
+  EXPECT_EQ(shell(fmt::format("({}) &", job)).status, 0);
+  EXPECT_EQ(shell(fmt::format("echo >{}; cat {}", go, status)).output, "0");
 }
 
 // `run` gets a script whose step has its own process group, and holds a pipe open while it lives.

@@ -94,7 +94,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [strict-tables](strict-tables.md) | Why a table throws at an unreadable record, and what that holds up | partly overturned |
 | [rack-identity](rack-identity.md) | One rack under several spellings | stands |
 | [start-ban](start-ban.md) | Why no domain starts under a roll's command | stands |
-| [autostart-check](autostart-check.md) | A boot's autostarts wait for the coordinator, but not for long | stands |
+| [autostart-check](autostart-check.md) | A domain autostarts only on evidence that it will not run twice | stands |
 | [evidence-that-maintenance-is-over](evidence-that-maintenance-is-over.md) | What ends the hold of a rack, and lets a host be forgotten | stands |
 | [staging-control](staging-control.md) | A staging's record, its adoption by a drain, and rolls | stands |
 
@@ -160,6 +160,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [nova-scheduler](nova-scheduler.md) | A dry run asks Nova's scheduler, and plans follow soft groups | stands |
 | [nova-gate](nova-gate.md) | One gate for Nova's orders, and a repair that cannot act late | stands |
 | [nova-disks](nova-disks.md) | Nova's instances with local disks | stands |
+| [nova-postponed-repairs](nova-postponed-repairs.md) | What an order waits for while Neutron or Cinder fails | stands |
 | [nova-late-steps](nova-late-steps.md) | How a message is tied to its migration, and who may delete a folder | stands |
 | [owners-text](owners-text.md) | No query sees a domain's metadata | stands |
 | [failed-syncs](failed-syncs.md) | What to do after a failed sync | stands |
@@ -173,6 +174,8 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [lab](lab.md) | Measuring the cap, striking inside a pause, and what the lab found | stands |
 | [libvirt-lab](libvirt-lab.md) | A libvirtd for each host of the lab, what its faults found, and the comparison with `virsh migrate` | stands |
 | [kvm-lab](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed | stands |
+| [room-for-local-files](room-for-local-files.md) | A dry run adds up local files, and old copies give way to their own disks | stands |
+| [left-backing-files](left-backing-files.md) | A backing file gives way only to the domain that it belongs to | stands |
 | [local-disks](local-disks.md) | Only the host that owns a local disk has it under its name | partly overturned |
 | [check-of-left-disks](check-of-left-disks.md) | The source's check of the disks that it has left | stands |
 | [disk-chunks](disk-chunks.md) | Files cross as chunks; hints for retries, stagings and returns; sharing in the rack | stands |

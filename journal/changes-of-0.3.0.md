@@ -73,3 +73,16 @@
 - If a snapshot is merged during a drain, the drain's own copy of the backing file no longer makes the destination refuse the domain.
 - A command that waits for a move, such as `virsh managedsave`, finds the guest running if the source's `gangwayd` dies in the pause.
 - The count of resends includes an off-rack replica's pages that only their sender knows of. On a source that lacks cores, a move whose rounds are slow gets that host to itself for up to 3 s.
+- A disk that another domain reaches through a bind mount stays. Each new folder gets its own original's owner and mode. A running domain's paths may have `//` and `..`.
+- A move whose source could not read its old disks has the check `SKIPPED`. A destroy of the spare copy no longer goes without its event if it falls into a look at the domain.
+- A hook's background job may print. A drain waits for hooks that take turns. `after_move` is told of a guest that was started again meanwhile.
+- `--abandon` works while another member has given its seat up to rejoin.
+- A roll with `--return` stops after a restore at a rack that it finds empty.
+- `vm list` calls a domain `stopped` if it stops while its source still checks its local disks.
+- One call checks the flushes of all disks in the pause, so a domain with 150 disks meets the default limit.
+- The dry run and the doctor add up the local files that a host would get, and see two files for one path.
+- A returning disk takes the room of its own `.old` copy if there is no other. That copy is then no last resort during that move.
+- A backing file that was a domain's own disk, or that a move has brought for it, becomes an `.old` file when that domain's disk arrives at its path. Gangway notes that in the extended attribute `trusted.gangway.base-of`.
+- `vm settle --accept-old-disks` gives a transient domain to an end that has a hidden whole copy.
+- A host refuses an unshelving or a cold migration while it has disks of that instance from an earlier migration.
+- The repair also follows an aborted preparation, and revokes the console tokens of a moved instance.

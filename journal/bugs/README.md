@@ -72,6 +72,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - [A backing chain ends too early, or goes on below a raw file](backing-chain-is-misread.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
+- [A bind mount hides that a disk is another domain's backing file](bind-mount-hides-a-backing-file.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A destination names the disks of a transient domain that was never handed over](transient-copy-boots-beside-its-owner.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -94,7 +95,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A moved domain next boots over another base image or medium](next-boot-reads-other-images.md)
+- [A path with `..` or `//` keeps a running domain from moving](path-that-is-not-plain-keeps-a-running-domain.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
+- [A private folder is open to all at the destination](private-folder-is-open-at-the-destination.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
 - [A rightly named disk keeps its old backing chain](named-disk-keeps-its-old-backing-chain.md)
 - [A running guest resumes on a copy that another program has changed](copy-that-is-changed-at-its-destination.md)
@@ -112,6 +115,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Data that is committed into a copied base is lost](commit-into-a-copied-base-is-lost.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
 - [No host restarts a domain whose shared base image has been written to](restart-waits-for-a-base-image-that-was-written-to.md)
+- [Old disks that could not be read are reported as checked](unreadable-disks-are-reported-as-checked.md)
 - [On NFS a move deletes the last name of a replaced image](replaced-image-is-deleted-on-nfs.md)
 - [One free cluster hides an unseen write to the clusters beside it](free-cluster-excuses-its-neighbours.md)
 - [The advised `vm settle` opens a qcow2 disk as raw](advised-settle-opens-a-qcow2-disk-as-raw.md)
@@ -125,8 +129,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
-- **Open:** [A dead host that returns autostarts the domains that were started elsewhere](returning-host-autostarts-a-second-copy.md)
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
+- **Open:** [A host without its daemon autostarts a second copy of a domain that writes to no disk](domain-without-disks-is-autostarted-twice.md)
 - Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
 - Gone with its feature: [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
@@ -134,6 +138,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
 - [A cold migration starts a second copy of an instance](nova-cold-migration-starts-a-second-copy.md)
+- [A dead host that returns autostarts the domains that were started elsewhere](returning-host-autostarts-a-second-copy.md)
 - [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
 - [A disputed backup starts a second copy of a settled domain](disputed-backup-starts-a-settled-domain.md)
 - [A domain is returned to its source, although a third host has it](returned-domain-is-defined-twice.md)
@@ -245,6 +250,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An older definition gives a settled domain a blank TPM](older-definition-gives-a-blank-tpm.md)
 - [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
 - [An ordinary UEFI domain loses its variables on libvirt 9.0](implied-variables-stay-behind.md)
+- [An unshelving boots the half-copied disks of a failed migration](nova-unshelving-boots-half-copied-disks.md)
 - [Domains that share a disk with `cache='unsafe'` are restarted on different hosts](domains-that-share-a-cached-disk-are-parted.md)
 - [The advised `vm settle` gives a guest old UEFI variables](advised-settle-gives-old-uefi-variables.md)
 - [The end of a leader's daemon goes unnoticed in a rack that is cut off](leader-of-a-cut-off-rack-ends-unnoticed.md)
@@ -359,9 +365,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An edit at a destination that is then lost goes without a word](edit-before-the-commit-is-lost-unsaid.md)
 - [An instance runs on after a deferred deletion](nova-deleted-instance-runs-on.md)
 - [Gangway changes a domain's metadata](metadata-is-changed.md)
+- [Nobody repairs the records of a preparation that was aborted, or that failed just before a restart](nova-ended-preparation-is-not-repaired.md)
 - [Nova's rollback leaves a failed move's destination fenced](nova-rollback-leaves-its-destination-fenced.md)
 - [Pausing a drain resumes a domain that was suspended in its last rounds](paused-drain-resumes-a-suspended-domain.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
+- [`virsh destroy` of the spare copy gives no event if it falls into a look at the domain](destroy-during-a-look-gives-no-event.md)
 - [`virsh reboot` during a drain leaves the guest off](reboot-in-a-drain-leaves-the-guest-off.md)
 - [`virsh suspend` is undone as a move begins](suspend-as-a-move-begins-is-undone.md)
 
@@ -447,6 +455,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [With your own etcd, a retired control host counts for ever](control-host-cannot-be-removed-from-your-own-etcd.md)
 - [With your own etcd, a revoked control host keeps its access, unreported](revoked-control-host-keeps-your-own-etcd.md)
 - [With your own etcd, the upgrade from protocol 6 never ends](upgrade-with-your-own-etcd-never-ends.md)
+- [`--abandon` does not start the store while another member has given up its seat](abandon-fails-beside-a-member-without-a-seat.md)
 - [`store remove` says "Removed", and leaves the seat](removal-leaves-a-seat-without-a-name.md)
 
 ## A host that has been taken over harms others (`hostile`)
@@ -460,6 +469,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [64 silent connections end an administrator's handshake](silent-connections-shut-the-api-off.md)
 - [A `revoked.pem` that is cut off in its second list readmits that list's names](cut-off-list-readmits-revoked-names.md)
 - [A backing file's name goes on after a NUL](backing-name-goes-on-after-a-nul.md)
+- [A console token still leads to the source after a repair has completed a migration](nova-repair-leaves-console-tokens.md)
 - [A core that is piped to a program has guests' memory and the vault's keys](piped-core-has-guests-memory.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
 - [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
@@ -832,8 +842,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A supervisor that is killed as it starts etcd loses its vote](supervisor-killed-at-etcds-start-loses-its-vote.md)
 - [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
+- [After a SIGHUP, orders wait a minute for a preparation that its destination has lost](nova-sighup-ends-notices-of-lost-preparations.md)
 - [After a drain, an instance with a missing volume cannot be deleted](nova-missing-volume-blocks-every-order.md)
 - [After a restore, a deleted domain keeps its former host unsafe for good](deleted-domain-keeps-its-source-unsafe.md)
+- [An instance takes no order for as long as Neutron or Cinder fails its repair](nova-failing-service-holds-every-order.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An optional volume of a stopped pool keeps a domain in place](stopped-pool-keeps-a-domain-in-place.md)
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
@@ -861,7 +873,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
 - **Open:** [A large domain in huge pages is refused at the default limit](large-domain-in-huge-pages-is-refused.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
@@ -870,6 +881,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
+- [A backing file that a domain has left behind blocks its return](own-backing-file-blocks-a-return.md)
 - [A backup is reported as a libvirtd that does not answer](backup-is-blamed-on-libvirtd.md)
 - [A client that follows the events misses some](follower-misses-events.md)
 - [A client that follows the events misses those after a restore](follower-misses-the-events-after-a-restore.md)
@@ -884,6 +896,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A dead host's domains vanish from every list once it is confirmed off](confirm-off-forgets-the-guests.md)
 - [A dead libvirtd raises no alert under a new coordinator](dead-libvirtd-raises-no-alert-under-a-new-coordinator.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
+- [A disk's own old copy takes the room that its return needs](own-old-copy-blocks-a-return.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A domain of CloudStack's is moved behind its back](cloudstack-domain-is-moved.md)
 - [A domain that QEMU cannot migrate is tried for two minutes](vmdk-domain-is-retried-in-vain.md)
@@ -892,6 +905,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain whose UEFI variables are behind another user's link passes the dry run, and never moves](dry-run-misses-variables-behind-a-link.md)
 - [A domain with libvirt's default SCSI controller is refused](device-with-an-alias-is-refused.md)
 - [A domain with much metadata is not listed, and its host is called silent](large-metadata-silences-its-host.md)
+- [A domain with over 100 writable disks passes its dry run, and is left behind](each-disk-lengthens-the-pause.md)
 - [A domain's name takes a neighbour's label, and hides its state](name-takes-a-neighbours-label-and-state.md)
 - [A drain does not name a domain that went down with its source in a move](domain-that-rebooted-in-its-move-is-not-named.md)
 - [A drain finishes while one of its moves is open](drain-finishes-with-an-open-move.md)
@@ -919,6 +933,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
 - [A hook is told `stopped` of a domain that runs on a third host](hook-is-told-that-a-settled-domain-stopped.md)
 - [A hook is told that a settled guest has stopped](hook-is-told-that-a-settled-guest-has-stopped.md)
+- [A hook's background job dies as it prints](hooks-background-job-dies-as-it-prints.md)
 - [A host that a new coordinator has never heard counts as empty](unlisted-host-counts-as-empty.md)
 - [A host that was confirmed off boots unheard, and its rack is called safe](host-boots-unheard.md)
 - [A host that was cordoned after the drain of its rack gets no guest back](return-to-a-repaired-host-is-refused.md)
@@ -950,6 +965,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A plan's time and a drain's progress leave out local files](plan-and-progress-leave-out-local-files.md)
 - [A port that is deleted while a move is prepared puts its instance in ERROR](nova-deleted-port-puts-an-instance-in-error.md)
 - [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
+- [A rebooted destination takes its placeholder for a second copy, and advises to undefine the domain](placeholder-is-taken-for-a-second-copy.md)
 - [A redirect leads to the wildcard address](redirect-leads-to-the-wildcard-address.md)
 - [A refusal does not name the forgotten host whose cordon causes it](refusal-hides-a-forgotten-hosts-cordon.md)
 - [A refusal lists three possible causes, and advice omits `--stays-off`](refusal-lists-causes-that-it-could-tell-apart.md)
@@ -973,6 +989,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A restart of virtnetworkd bars its host](restart-of-virtnetworkd-bars-the-host.md)
 - [A return after a restore omits guests](return-after-a-restore-omits-guests.md)
 - [A return exits with 0 although a running guest stays away](return-exits-0-though-a-running-guest-stays-away.md)
+- [A return exits with 0 if the restored backup lacks its cordon](return-after-a-repeated-drain-omits-guests.md)
 - [A return leaves guests away, or takes them to the wrong rack](return-forgets-where-guests-came-from.md)
 - [A return leaves out the guests of a forgotten host](return-omits-a-forgotten-hosts-guests.md)
 - [A return leaves out the guests of an unreadable drain](return-leaves-out-an-unreadable-drain.md)
@@ -1024,6 +1041,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Events name nobody for an administrator whose name is a BMPString](name-that-is-not-utf8-is-lost.md)
 - [Fractions and capitals in rates are misread](fractions-and-capitals-in-rates-are-misread.md)
+- [Hooks that take turns fail a drain that has moved every guest](queued-hooks-fail-a-drain.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Lists trust an inventory that is old or incomplete](lists-trust-an-incomplete-inventory.md)
 - [Nobody repairs a migration that fails in Nova's conductor](nova-conductors-failure-is-not-repaired.md)
@@ -1057,6 +1075,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
 - [The dry run passes a domain that is pinned to a core which its destination lacks](dry-run-misses-a-pin.md)
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
+- [The dry run passes local disks that do not fit together](dry-run-passes-disks-that-do-not-fit-together.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
 - [The dry run puts two namesakes on one host](dry-run-puts-two-namesakes-on-one-host.md)
@@ -1089,6 +1108,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`--separate-racks` takes two spellings for two racks](separate-racks-misses-a-second-spelling.md)
 - [`--to` a cordoned host says "no permitted rack"](refusal-hides-a-cordoned-destination.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
+- [`after_move` is not told where a shut-off domain has gone](hook-is-not-told-where-a-definition-went.md)
+- [`after_move` is told that a guest has stopped, although it was started again](hook-is-told-that-a-restarted-guest-has-stopped.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
 - [`certs issue` acts on earlier names before it refuses a bad one](certs-issue-acts-before-it-refuses.md)
 - [`certs issue` takes a mistyped IP address for a DNS name](mistyped-address-becomes-a-dns-name.md)
@@ -1105,6 +1126,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm label --isolated` succeeds, and leaves invalid labels](label-succeeds-and-stays-invalid.md)
 - [`vm label --shared --isolated` shares a guest's pages](shared-and-isolated-together-mean-shared.md)
 - [`vm list` calls a live destination silent after its source is lost](live-destination-is-called-silent.md)
+- [`vm list` does not say that a domain has stopped while its source checks its disks](stopped-domain-is-not-listed-as-stopped.md)
 - [`vm list` omits the domains of a host whose record is unreadable](unreadable-host-hides-its-domains.md)
 - [`vm list` with an empty group or tenant lists every guest](empty-filter-lists-every-guest.md)
 - [`vm move` exits with 0 although a guest is not there](vm-move-exits-0-though-a-guest-is-not-there.md)

@@ -39,7 +39,7 @@ bool needs_no_other_folder(const Path& written, const std::vector<Layer>& above)
 }  // namespace
 
 Path plain_name(const Path& written) {
-  const Path plain = written.lexically_normal();
+  Path plain = written.lexically_normal();
   if (std::ranges::count(written, "..") == 0) return plain;
   const auto id = file_id(written);
   return !id || id == file_id(plain) ? plain : written;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "control/fleet/roster.h"
 #include "control/state/leader_term.h"
 
 namespace gangway::control {
@@ -28,9 +29,12 @@ class Rosters {
     Domain domain;
     std::string host;      // that has its definition, or else that ran it last
     std::string text;      // with the command that helps
-    bool is_down = false;  // otherwise its host has given this coordinator no list
+    bool is_down = false;  // otherwise a host that has given no list may run it
   };
   std::vector<Missing> missing() const;
+  // A host that may have been given any domain in a gap of the store's history, and has not been
+  // heard from since; or an empty text. While there is one, an outdated loss proves nothing.
+  std::string unaccounted_host() const;
 
   // Stops reporting a domain that went down before that revision. Returns once that is stored.
   Task<> forget(std::string name, std::string uuid, etcd::Revision asked, std::string actor);
@@ -82,8 +86,5 @@ class Rosters {
 // The host that runs this domain by its record or by the last lists, or an empty text.
 std::string host_that_runs(const ClusterView& cluster, const std::string& name,
                            const std::string& uuid);
-
-// Whether the move has ended with its domain shut off, although that was running.
-bool has_left_down(const proto::MoveRecord& move);
 
 }  // namespace gangway::control

@@ -85,6 +85,17 @@ bool is_restored(const Ledger& ledger) {
   return ledger.former.revision(kRestoredAt) > ledger.former.revision(kAcceptedAt);
 }
 
+Revision lost_until(const Ledger& ledger) {
+  Revision revision = 0;
+  for (const std::string_view key : {kRestoredAt, kAcceptedAt}) {
+    const auto& damaged = ledger.former.unreadable();
+    const auto found = damaged.find(std::string(key));
+    revision = std::max(
+        revision, found != damaged.end() ? found->second.revision : ledger.former.revision(key));
+  }
+  return revision;
+}
+
 bool is_disputed(const Ledger& ledger) {
   const auto is_standing = [](const auto& entry) { return stands(entry.second.record); };
   const auto unreadable = std::ssize(ledger.disputes.unreadable());  // these may stand too

@@ -26,6 +26,10 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
 // Whether a supervisor has started the store from a backup, and nobody has accepted it since.
 bool is_restored(const Ledger& ledger);
 
+// The store may lack what happened just before this revision, at which it was last restored or
+// accepted. 0 if it never was.
+Revision lost_until(const Ledger& ledger);
+
 // Whether the store is restored, or so many hosts dispute it that it must be the wrong one. Hosts
 // that cannot tell are then given no mark and no guest to restart, and those without a mark are not
 // answered at all.

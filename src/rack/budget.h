@@ -53,6 +53,10 @@ class Budget {
   // Adds to the total only: for bytes that the reserve or a grant has made room for.
   void count(uint64_t bytes) { total_ += bytes; }
 
+  // Whether more is granted and not yet delivered than one second may carry. That happens once the
+  // cap has been lowered, and a second may then pass the cap although nothing more is granted.
+  bool exceeds_cap() const { return outstanding_ > rate_; }
+
   double bytes_per_second() const { return rate_; }  // the cap, less the reserve
   uint64_t largest_grant() const { return largest_grant_at(rate_); }
   static uint64_t largest_grant_at(double bytes_per_second);

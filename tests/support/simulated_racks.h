@@ -74,7 +74,8 @@ class SimulatedRacks {
   std::set<std::string> going_down;  // these hosts say that a shutdown is scheduled
   bool hold_settling = false;        // the ends of domains' moves do nothing about their verdicts
   std::function<bool(const std::string& host)> fails_to_start;  // any guest
-  bool hold_needs = false;  // no libvirt says whether it could run a domain
+  bool exceeds_cap = false;  // each leader says that of its earlier grants
+  bool hold_needs = false;   // no libvirt says whether it could run a domain
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
   std::function<void(proto::LibvirtAnswer&)> relay_answer;  // what a leader then does to it
   std::function<Task<>(std::string host)> delay_answer;     // on its way

@@ -82,8 +82,9 @@ class RackLinks {
   // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool expects_staging(const std::string& rack, const std::string& gang, uint64_t cap) const;
-  // Waits until no rack's leader grants at more than the cap that is stored now, or that rack has
-  // been given up on: see rack/cap_lease.h. Throws Error::kUnknown if that takes too long.
+  // Waits until each rack keeps to the cap that is stored now, also with the bytes that it granted
+  // before, or has been given up on: see rack/cap_lease.h. Throws Error::kUnknown if that takes too
+  // long.
   Task<> await_caps();
   // Null if it has not started.
   const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;
@@ -149,6 +150,7 @@ class RackLinks {
 
     Names gangs, stagings;  // these and the cap as last acknowledged
     uint64_t cap = 0;
+    uint64_t kept_cap = 0;  // no second from now on carries more; 0 if that is not known
     absl::flat_hash_map<uint64_t, proto::MoveProgress> started;
     std::vector<proto::HostHealth> heard_hosts;
     bool hosts_complete = false;

@@ -29,6 +29,19 @@ void set_rack_cap(Invocation& invocation, const Options& options) {
   invocation.show(to_json(request), fmt::format("{}'s own cap: {}.", options.name, options.cap));
 }
 
+// The confirmation is stored by now, so a failure here must not fail the command.
+std::string warning_about_release(Invocation& invocation, const std::string& name) try {
+  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  const auto host = std::ranges::find(status.hosts(), name, &api::HostStatus::name);
+  if (host == status.hosts().end() || !host->version_mismatch()) return "";
+  return fmt::format(
+      "\n{} has not been upgraded. So that list may lack its domains, and at its next boot it may "
+      "autostart one that another host runs. See docs/dead-host.md before you boot it.",
+      name);
+} catch (const Error&) {
+  return "";
+}
+
 void confirm_off(Invocation& invocation, const Options& options) {
   check_name("a host", options.name);
   api::ConfirmOff request;
@@ -37,8 +50,8 @@ void confirm_off(Invocation& invocation, const Options& options) {
                                        {.reply = 75s});
   invocation.show({{"host", options.name}},
                   fmt::format("{0} counts as off. `gangway events` says what became of its guests, "
-                              "and `gangway vm list --state stopped` lists those that are down.",
-                              options.name));
+                              "and `gangway vm list --state stopped` lists those that are down.{1}",
+                              options.name, warning_about_release(invocation, options.name)));
 }
 
 void forget_host(Invocation& invocation, const Options& options) {

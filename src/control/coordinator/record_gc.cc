@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/fleet/old_rosters.h"
 #include "control/places/homes.h"
 #include "control/places/old_holds.h"
 #include "control/state/request_ids.h"
@@ -163,6 +164,7 @@ Task<> gc_records(ClusterView& cluster) {
   for (const std::string& gang : gangs) co_await remove_moves(cluster, gang);
   if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
   co_await remove(cluster, cluster.records.events, old_events(cluster.records));
+  co_await remove(cluster, cluster.records.rosters, old_rosters_to_remove(cluster.records));
 }
 
 }  // namespace gangway::control

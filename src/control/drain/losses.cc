@@ -109,7 +109,16 @@ void Losses::add_to(api::Drain& progress) const {
     entry.set_destination(runs_on);
     entry.set_reason(reason);
   };
+  const auto add_unknown = [&](const std::string& guest, const std::string& host,
+                               const std::string& reason) {
+    progress.mutable_moves()->set_unknown(progress.moves().unknown() + 1);
+    api::Straggler& entry = *progress.add_unknown();
+    entry.set_guest(guest);
+    entry.set_source(host);
+    entry.set_reason(reason);
+  };
   const Records& records = cluster_.records;
+  const std::string unaccounted = cluster_.rosters.unaccounted_host();
   for (const std::string& host : records.sources_of(drain_)) {
     const auto& lost = cluster_.rosters.of(host).lost();
     if (lost.empty()) continue;
@@ -121,7 +130,13 @@ void Losses::add_to(api::Drain& progress) const {
       if (domain.guest().empty()) {
         add("", "", host, host + " went down before it had listed them");
       } else if (records.evicts(drain_, domain.guest(), host) && !had_left) {
-        add(domain.guest(), domain.uuid(), host, "it went down with " + host);
+        const std::string reason = roster::describe_loss(domain, host);
+        if (!domain.is_outdated() || unaccounted.empty() ||
+            !host_that_runs(cluster_, domain.guest(), domain.uuid()).empty()) {
+          add(domain.guest(), domain.uuid(), host, reason);
+        } else if (named.insert(domain.uuid()).second) {
+          add_unknown(domain.guest(), host, reason + roster::describe_doubt(unaccounted));
+        }
       }
     }
   }
@@ -136,14 +151,11 @@ void Losses::add_to(api::Drain& progress) const {
   }
   for (const proto::MoveRecord* move : arrivals()) {
     if (!is_silent(move->destination()) || named.contains(uuid_of(*move))) continue;
-    progress.mutable_moves()->set_unknown(progress.moves().unknown() + 1);
-    api::Straggler& entry = *progress.add_unknown();
-    entry.set_guest(move->guest());
-    entry.set_source(move->destination());
-    entry.set_reason(fmt::format(
-        "it has moved to {0}, which no longer answers; if that host has lost power, run `gangway "
-        "host confirm-off {0}`",
-        move->destination()));
+    add_unknown(move->guest(), move->destination(),
+                fmt::format("it has moved to {0}, which no longer answers; if that host has lost "
+                            "power, run `gangway "
+                            "host confirm-off {0}`",
+                            move->destination()));
   }
   ledger::cut_short(progress, "lost", progress.mutable_lost(), kMaxNamed);
   ledger::cut_short(progress, "unknown", progress.mutable_unknown(), kMaxNamed);

@@ -3,13 +3,16 @@
 #include <ranges>
 
 #include "control/fleet/cluster_view.h"
-#include "ledger/rules/domains.h"
+#include "control/fleet/holders.h"
+#include "control/fleet/old_rosters.h"
+#include "control/fleet/roster_evidence.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {
 
 using Domain = Rosters::Domain;
-using Domains = google::protobuf::RepeatedPtrField<Domain>;
+using namespace roster;
 
 constexpr Duration kReviewInterval = 250ms;
 constexpr size_t kNamesInEvent = 100;
@@ -21,134 +24,6 @@ constexpr size_t kBytesInOneWrite = 32 * kKiB;
 constexpr size_t kHostsInOneWrite = 32;  // each may have an event too
 constexpr Duration kWriteInterval = 100ms;
 constexpr double kBytesPerSecondOfHost = 2e3;  // it may change its list as often as it likes
-
-Domain entry_for(const proto::GuestDefinition& guest) {
-  Domain domain;
-  domain.set_guest(guest.name());
-  domain.set_uuid(guest.libvirt().uuid());
-  domain.set_memory_bytes(guest.memory_bytes());
-  domain.set_vcpus(guest.vcpus());
-  domain.set_tenant(guest.tenant());
-  domain.set_group(guest.group());
-  return domain;
-}
-
-// Nobody misses a test domain, and one whose definition alone moves was not running.
-bool would_be_missed(const proto::GuestDefinition& guest) {
-  return guest.has_libvirt() && !guest.libvirt().is_shut_off() && !ledger::is_trial(guest);
-}
-
-void erase_if(Domains& domains, const auto& test) {
-  domains.erase(std::remove_if(domains.begin(), domains.end(), test), domains.end());
-}
-
-void erase(Domains& domains, const std::string& uuid) {
-  erase_if(domains, [&](const Domain& each) { return each.uuid() == uuid; });
-}
-
-void add_loss(proto::Roster& roster, Domain domain, etcd::Revision revision) {
-  erase(*roster.mutable_lost(), domain.uuid());
-  domain.set_lost_after(revision);
-  domain.set_is_over(domain.uuid().empty());  // no list will ever show those running again
-  *roster.add_lost() = std::move(domain);
-}
-
-void add_loss_by(const proto::MoveRecord& move, proto::Roster& roster, etcd::Revision revision) {
-  Domain domain = entry_for(move.domain().definition());
-  const auto is_known = [&](auto& each) { return each.uuid() == domain.uuid() && !each.is_over(); };
-  if (std::ranges::any_of(roster.lost(), is_known)) return;
-  domain.set_guest(move.guest());
-  domain.set_by_move(true);
-  add_loss(roster, std::move(domain), revision);
-}
-
-// Whether the record or the list that has this guest is of a boot that has ended.
-bool is_lost(const ClusterView& cluster, const proto::GuestRecord& guest) {
-  if (!guest.boot_id().empty()) return !cluster.fencing.evidence(guest).empty();
-  const std::string& uuid = guest.definition().libvirt().uuid();
-  if (!cluster.inventory.is_outdated_about(guest.owner(), uuid)) return false;
-  const proto::MoveRecord* move = cluster.ledger.last_move_of(uuid);
-  return move != nullptr && move->domain().keeper() == guest.owner() &&
-         !move->domain().boot_id().empty() &&
-         !cluster.fencing.evidence(guest.owner(), move->domain().boot_id()).empty();
-}
-
-Domains active_domains(const ClusterView& cluster, const std::string& host, const Domains& before) {
-  Domains domains;
-  for (const std::string& name : cluster.records.guests_of(host)) {
-    const proto::GuestRecord& guest = *cluster.records.guest(name);
-    if (guest.owner() != host || !would_be_missed(guest.definition()) || is_lost(cluster, guest))
-      continue;
-    Domain& domain = *domains.Add() = entry_for(guest.definition());
-    domain.set_is_moving(guest.has_move() || guest.has_uncommitted());
-    const Listing::Domain& listed =
-        value_at(cluster.inventory.listing(host).domains, domain.uuid());
-    if (listed.disks == 0) continue;
-    domain.mutable_disks()->set_digest(listed.disks);
-    domain.mutable_disks()->set_defined_unix_ns(listed.defined_unix_ns);
-  }
-  // A daemon that has just started lists its domains before it has described them.
-  for (const Domain& domain : before) {
-    if (has(cluster.inventory.listing(host).undescribed, domain.uuid()) &&
-        host_that_runs(cluster, domain.guest(), domain.uuid()) == host &&
-        std::ranges::count(domains, domain.uuid(), &Domain::uuid) == 0)
-      *domains.Add() = domain;
-  }
-  return domains;
-}
-
-// What a new coordinator must find in the store. A domain that moves has a record of its own.
-Names essence_of(const Records& records, const proto::Roster& roster) {
-  Names facts{roster.boot_id(), roster.was_confirmed_off() ? "confirmed off" : ""};
-  for (Domain domain : roster.active()) {
-    domain.clear_is_moving();
-    if (domain.has_disks()) domain.mutable_disks()->clear_defined_unix_ns();
-    if (records.moving_as(domain.uuid()).empty()) facts.insert(domain.SerializeAsString());
-  }
-  for (const Domain& domain : roster.lost()) facts.insert(domain.SerializeAsString());
-  for (const Domain& domain : roster.stopped()) facts.insert("stopped " + domain.uuid());
-  return facts;
-}
-
-// Call it before `active` replaces the roster's.
-void note_stops(const Listing& listing, const Domains& active, proto::Roster& roster) {
-  Domains& stopped = *roster.mutable_stopped();
-  erase_if(stopped, [&](const Domain& each) {
-    return !listing.domains.contains(each.uuid()) ||
-           std::ranges::count(active, each.uuid(), &Domain::uuid) > 0;
-  });
-  for (const Domain& domain : roster.active()) {
-    if (!listing.domains.contains(domain.uuid()) || listing.has_process_of(domain.uuid())) continue;
-    erase(stopped, domain.uuid());
-    Domain& added = *stopped.Add();
-    added.set_uuid(domain.uuid());
-    if (domain.has_disks()) *added.mutable_disks() = domain.disks();
-  }
-}
-
-// Call it before the domains of the roster's boot are lost.
-void note_end_of_boot(const Fencing& fencing, const std::string& host, proto::Roster& roster) {
-  if (fencing.is_known_off(host) || fencing.power_of(host, roster.boot_id()).by_administrator()) {
-    roster.set_was_confirmed_off(true);
-  } else if (!roster.boot_id().empty() && std::ranges::all_of(roster.lost(), &Domain::is_over)) {
-    roster.clear_was_confirmed_off();
-  }
-}
-
-// The live host that has the domain's definition, by its list; or an empty text.
-std::string host_that_defines(const ClusterView& cluster, const std::string& uuid) {
-  Names hosts = cluster.inventory.owners_of(uuid);
-  // The host that has been awarded a domain has its move file until the lost host returns.
-  const proto::MoveRecord* move = cluster.ledger.last_move_of(uuid);
-  if (move != nullptr && move->domain().has_award() &&
-      cluster.inventory.hosts_with(uuid).contains(move->domain().keeper())) {
-    hosts.insert(move->domain().keeper());
-  }
-  for (const std::string& host : hosts) {
-    if (cluster.racks.live(host) && !cluster.inventory.is_outdated_about(host, uuid)) return host;
-  }
-  return "";
-}
 
 }  // namespace
 
@@ -169,53 +44,35 @@ std::string host_that_runs(const ClusterView& cluster, const std::string& name,
   return "";
 }
 
-// Before a handover only the domain's user, or its host's failure, can have stopped it.
-bool has_left_down(const proto::MoveRecord& move) {
-  const proto::Verdict& verdict = move.domain();
-  return verdict.is_shut_off() && would_be_missed(verdict.definition()) &&
-         (move.handed_over_unix_ms() != 0 || verdict.has_award());
-}
-
 void Rosters::load_all() {
   for (const auto& [name, stored] : cluster_.ledger.moves.readable()) {
     if (!stored.record.has_domain()) continue;
     for (const std::string& end : {stored.record.source(), stored.record.destination()})
       hosts_[end].moves.insert(name);
   }
-  for (const auto& [name, stored] : cluster_.records.rosters.readable()) hosts_[name];
+  const Records& records = cluster_.records;
+  for (const auto& [name, stored] : records.rosters.readable()) {
+    if (!is_old_roster(records, name)) hosts_[name];
+  }
+  const auto old = read_old_rosters(records);
+  for (const auto& [name, roster] : old) hosts_[name];
+  as_of_ = cluster_.ledger.cache.revision();
   for (auto& [name, host] : hosts_) {
-    host.roster = stored(name);
+    if (value_at(records.rosters.readable(), name).record.as_of() != 0) {
+      host.roster = stored(name);
+    } else {  // no coordinator of this release has heard from it
+      host.roster = brought_up_to_date(records, name, value_at(old, name), host.moves);
+      outdate(host.roster);
+    }
     for (const Domain& domain : host.roster.active()) host_of_[domain.guest()] = name;
     due_.insert(name);
   }
 }
 
-// A move's record says where its domain is, so a drain need not write two rosters for each move.
 proto::Roster Rosters::stored(const std::string& host) const {
-  const ledger::Ledger& ledger = cluster_.ledger;
-  proto::Roster roster = value_at(cluster_.records.rosters.readable(), host).record;
-  if (roster.as_of() == 0) roster.Clear();  // it is one of a drain that protocol 8 had not removed
-  for (const std::string& name : value_at(hosts_, host).moves) {
-    const auto& [move, revision] = value_at(ledger.moves.readable(), name);
-    const proto::Verdict& verdict = move.domain();
-    const std::string& uuid = verdict.definition().libvirt().uuid();
-    const proto::MoveRecord* last = ledger.last_move_of(uuid);
-    if (revision <= roster.as_of() || last == nullptr || !would_be_missed(verdict.definition()))
-      continue;
-    if (last->domain().keeper() != host) {
-      erase(*roster.mutable_active(), uuid);
-    } else if (last == &move && has_left_down(move)) {
-      erase(*roster.mutable_active(), uuid);
-      add_loss_by(move, roster, revision);
-    } else if (last == &move && move.outcome() == proto::MoveRecord::COMMITTED &&
-               verdict.boot_id() == roster.boot_id()) {
-      erase(*roster.mutable_active(), uuid);
-      *roster.add_active() = entry_for(verdict.definition());
-    }
-  }
-  for (Domain& domain : *roster.mutable_active())
-    domain.set_is_moving(!cluster_.records.moving_as(domain.uuid()).empty());
-  return roster;
+  const Records& records = cluster_.records;
+  return brought_up_to_date(records, host, value_at(records.rosters.readable(), host).record,
+                            value_at(hosts_, host).moves);
 }
 
 void Rosters::note_verdict(const proto::MoveRecord* before, const proto::MoveRecord& move) {
@@ -233,6 +90,12 @@ void Rosters::note_verdict(const proto::MoveRecord* before, const proto::MoveRec
 
 void Rosters::step(const Changes& changes) {
   if (!std::exchange(is_loaded_, true)) load_all();
+  if (as_of_ < ledger::lost_until(cluster_.ledger)) {
+    for (auto& [name, host] : hosts_) {
+      outdate(host.roster);
+      due_.insert(name);
+    }
+  }
   due_.insert(changes.hosts.begin(), changes.hosts.end());
   for (const std::string& name : changes.guests) {
     if (const std::string& host = value_at(host_of_, name); !host.empty()) due_.insert(host);
@@ -306,9 +169,12 @@ void Rosters::look_at(const std::string& host) {
 void Rosters::lose_all(const std::string& name, const std::string& proof) {
   Host& host = hosts_[name];
   std::vector<std::string> guests;
+  const bool by_host = !cluster_.fencing.is_known_off(name);
   for (const Domain& domain : host.roster.active()) {
     add_loss(host.roster, domain, cluster_.ledger.cache.revision());
     if (domain.is_moving()) continue;  // its move has events of its own
+    // It may have left in the gap, and a host that has rebooted may have been drained for that.
+    if (domain.is_outdated() && (by_host || !domain.uuid().empty())) continue;
     guests.push_back(domain.uuid().empty() ? "any domains that it had not listed" : domain.guest());
   }
   if (guests.empty()) return;
@@ -316,8 +182,8 @@ void Rosters::lose_all(const std::string& name, const std::string& proof) {
                                  fmt::join(guests | std::views::take(kNamesInEvent), ", "));
   if (guests.size() > kNamesInEvent)
     text += fmt::format(", and {} more", guests.size() - kNamesInEvent);
+  text += warning_about(cluster_, name);
   // A host can claim any number of reboots, and must not push others' events out of the log.
-  const bool by_host = !cluster_.fencing.is_known_off(name);
   host.event = {.actor = by_host ? name : "coordinator",
                 .kind = "down",
                 .subject = name,
@@ -326,9 +192,12 @@ void Rosters::lose_all(const std::string& name, const std::string& proof) {
 }
 
 // A host that comes back without the definition may have lost its disk, so that does not count.
+// Nor does the removal of a copy on another host, where somebody may have failed to start it.
 bool Rosters::has_been_undefined(const std::string& uuid) {
-  if (std::string host = host_that_defines(cluster_, uuid); !host.empty()) {
-    defined_on_[uuid] = std::move(host);
+  const auto is_open = [&](const Domain& each) { return each.uuid() == uuid && !each.is_over(); };
+  for (const std::string& host : hosts_that_define(cluster_, uuid)) {
+    if (std::ranges::none_of(of(host).lost(), is_open)) continue;
+    defined_on_[uuid] = host;
     return false;
   }
   const auto known = defined_on_.find(uuid);
@@ -458,6 +327,16 @@ Task<> Rosters::forget(std::string name, std::string uuid, etcd::Revision asked,
   defined_on_.erase(uuid);
 }
 
+std::string Rosters::unaccounted_host() const {
+  if (const auto& hosts = cluster_.ledger.hosts.unreadable(); !hosts.empty())
+    return hosts.begin()->first;
+  for (const std::string& host : unheard_) {
+    if (!is_complete(of(host))) return host;
+  }
+  const Names unknown = unknown_hosts(cluster_);
+  return unknown.empty() ? "" : *unknown.begin();
+}
+
 std::vector<Rosters::Missing> Rosters::missing() const {
   std::vector<Missing> missing;
   Names named;
@@ -477,14 +356,21 @@ std::vector<Rosters::Missing> Rosters::missing() const {
   }
   for (const auto& [host, entry] : cluster_.ledger.hosts.unreadable())
     add_active(host, "its host's record in the store cannot be read; see docs/store.md");
+  const std::string unaccounted = unaccounted_host();
   for (const std::string& host : with_losses_) {
     for (const Domain& domain : of(host).lost() | std::views::filter(is_missing)) {
-      const std::string keeper = host_that_defines(cluster_, domain.uuid());
+      const std::string cause = describe_loss(domain, host);
+      if (domain.is_outdated() && !unaccounted.empty()) {
+        missing.push_back({domain, host, cause + describe_doubt(unaccounted)});
+        continue;
+      }
+      const Names keepers = hosts_that_define(cluster_, domain.uuid());
+      const std::string keeper = keepers.empty() ? "" : *keepers.begin();
       missing.push_back(
           {domain, keeper.empty() ? host : keeper,
-           fmt::format("{} {}; start it{}, or run `gangway vm forget` if it is to stay down",
-                       domain.by_move() ? "its move left it shut off on" : "it went down with",
-                       host, keeper.empty() ? "" : " with `virsh start` on " + keeper),
+           fmt::format("{}; start it{}, or run `gangway vm forget` if it is to stay down{}", cause,
+                       keeper.empty() ? "" : " with `virsh start` on " + keeper,
+                       warning_about(cluster_, host)),
            /*is_down=*/true});
     }
   }

@@ -25,8 +25,13 @@ void check_runs_no_domain(const ClusterView& cluster, const std::string& host, b
     return;
   const Listing& last = cluster.inventory.listing(host);
   const auto runs = [&](const auto& domain) { return last.has_process_of(domain.first); };
-  const bool was_empty =
-      std::ranges::none_of(last.domains, runs) && cluster.records.unsettled_on(host).empty();
+  // A new coordinator has only the roster. An outdated one refutes nothing.
+  const auto ran = [](const Rosters::Domain& domain) {
+    return !domain.uuid().empty() && !domain.is_outdated();
+  };
+  const bool was_empty = std::ranges::none_of(last.domains, runs) &&
+                         std::ranges::none_of(cluster.rosters.of(host).active(), ran) &&
+                         cluster.records.unsettled_on(host).empty();
   if (has_left && was_empty) return;
   throw Error(
       Error::kConflict,

@@ -1,68 +1,8 @@
 // Domains that go down are named: by the drain that is open, and in lists until they run again.
-#include "domains_fixture.h"
+#include "losses_fixture.h"
 
 namespace gangway::control {
 namespace {
-
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
-
-MATCHER_P3(IsLoss, guest, host, runs_on, "") {
-  return arg.guest() == guest && arg.source() == host && arg.destination() == runs_on;
-}
-
-class LossesTest : public DomainsTest {
- protected:
-  Task<api::Drain> start_without_moves() {
-    racks_->set_slow(kSource);
-    const api::Drain started = co_await start(request("r3", "r2"));
-    co_await stored(1);
-    co_return started;
-  }
-  Task<> stored(int domains, std::string host = kSource) {
-    co_await eventually([&] {
-      const proto::Roster* roster = cluster().records.rosters.find(host);
-      return roster != nullptr && roster->active_size() == domains;
-    });
-  }
-  Task<> lose(std::string host) {
-    co_await go_away(host);
-    co_await confirm_off(host);
-  }
-  Task<> depose_and_load() {
-    co_await depose();
-    co_await cluster().await_polled();
-  }
-  Task<api::Empty> forget(const std::string& name, uint64_t request_id = 0) {
-    api::ForgetVms names;
-    names.set_request_id(request_id);
-    names.add_names(name);
-    co_return co_await DomainApi(coordinator()).forget(names, "ada");
-  }
-  Task<uint32_t> counted_as(std::string state) {
-    const api::Status status = co_await cluster_api().status();
-    co_return status.guests().contains(state) ? status.guests().at(state) : 0;
-  }
-  // web has moved to kDestination, and the drain waits for db, whose host starts no move.
-  Task<api::Drain> start_with_one_moved() {
-    co_await racks_->add_libvirt(kOther);
-    racks_->start_domain(kOther, "db", 2, kGuest);
-    racks_->set_slow(kOther);
-    co_await eventually([&] { return vm("db").host() == kOther; });
-    const api::Drain started = co_await start(request("r3", "r2"));
-    co_await eventually([&] {
-      return progress(started).moves().committed() == 1 &&
-             cluster().records.unsettled_hosts().empty();
-    });
-    co_return started;
-  }
-  api::Drain progress(const api::Drain& drain) {
-    return coordinator().reconciler()->progress(drain.id());
-  }
-
-  inline static const std::string kOther = "r3-h03";
-};
 
 TEST_F(LossesTest, ALostDomainKeepsItsSize) {
   test([&]() -> Task<> {
@@ -202,16 +142,60 @@ TEST_F(LossesTest, ADomainThatHasSinceRunElsewhereDoesNotGoDownWithASilentHost) 
   });
 }
 
-TEST_F(LossesTest, ADomainThatIsDownLeavesTheListWhenItIsUndefined) {
+TEST_F(LossesTest, ADomainThatIsDownLeavesTheListWhenItsOwnHostUndefinesIt) {
   test([&]() -> Task<> {
-    co_await lose(kSource);
-    racks_->start_domain(kThird, "web", 1, kGuest);
-    racks_->libvirt(kThird).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);
-    co_await await_advice("`virsh start` on " + kThird);
+    co_await stored(1);
+    co_await go_away(kSource);
+    co_await confirm_off(kSource);
+    co_await racks_->reboot(kSource);
+    define_web(kSource);
+    racks_->set_away(kSource, false);
+    co_await await_advice("`virsh start` on " + kSource);
     EXPECT_EQ(vm().state(), "stopped");
     cluster().rosters.step({.hosts = {kSource}});
-    racks_->libvirt(kThird).domains.clear();
+    racks_->libvirt(kSource).domains.clear();
     co_await eventually([&] { return vm().name().empty(); });
+  });
+}
+
+TEST_F(LossesTest, ADomainThatIsDownStaysListedWhenAnotherHostUndefinesItsCopy) {
+  test([&]() -> Task<> {
+    co_await lose(kSource);
+    define_web(kThird);
+    co_await await_advice("`virsh start` on " + kThird);
+    cluster().rosters.step({.hosts = {kSource}});
+    racks_->libvirt(kThird).domains.clear();
+    co_await look_at(kThird);
+    co_await eventually([&] { return vm().host() != kThird; });
+    cluster().rosters.step({.hosts = {kSource}});
+    EXPECT_EQ(vm().state(), "stopped");
+  });
+}
+
+TEST_F(LossesTest, ANewCoordinatorDoesNotForgetAHostThatLastRanADomain) {
+  test([&]() -> Task<> {
+    co_await stored(1);
+    co_await go_away(kSource);
+    co_await depose_and_load();
+    proto::HostRecord host = *cluster().ledger.hosts.find(kSource);
+    host.set_machine(7);  // or any other would pass for it under a new name
+    co_await put(cluster().ledger.hosts.key(kSource), host);
+    api::ForgetHost request;
+    request.set_host(kSource);
+    request.set_has_left(true);
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(request, "ada")), Error::kConflict);
+  });
+}
+
+TEST_F(LossesTest, ALossSaysIfItsHostWouldAutostartASecondCopy) {
+  test([&]() -> Task<> {
+    co_await lose(kSource);
+    for (const uint32_t protocol : {8, 9}) {
+      proto::HostRecord host = *cluster().ledger.hosts.find(kSource);
+      host.set_protocol(protocol);
+      co_await put(cluster().ledger.hosts.key(kSource), host);
+      EXPECT_EQ(vm().last_error().find("may autostart") != std::string::npos, protocol == 8);
+    }
   });
 }
 

@@ -262,6 +262,37 @@ TEST_F(ServiceTest, AnotherMachineDoesNotGetTheNameOfAHostWhoseDomainsAreAtRest)
   });
 }
 
+TEST_F(ServiceTest, AfterARestoreOnlyTheMachineThatTheLostStoreKnewGetsAHostsName) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto register_as = [&](uint64_t machine, std::string address) -> Task<bool> {
+      for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
+      proto::HostRecord record = record_of("destination", fmt::format("boot of {}", machine));
+      record.set_machine(machine);
+      record.set_has_libvirt(true);
+      record.set_address(address);
+      const auto refusal = co_await try_await(
+          settle([this, record] { return destination_->register_host(record); }));
+      EXPECT_TRUE(!refusal || refusal->kind() == Error::kDenied);
+      co_return !refusal;
+    };
+    const std::string here = "127.0.0.1:1", elsewhere = "127.0.0.1:2";
+    EXPECT_TRUE(co_await register_as(1, here));
+    co_await cluster_.put(ledger().former.key(kAcceptedAt), "");
+    EXPECT_FALSE(co_await register_as(2, here));  // the old one may have been given domains
+
+    proto::Roster roster;
+    roster.add_active()->set_guest("db");
+    co_await cluster_.put("/gangway/rosters/destination", roster.SerializeAsString());
+    proto::DisputeRecord dispute;
+    dispute.mutable_mark()->set_store(1);
+    dispute.set_accepted(true);
+    co_await cluster_.put(ledger().disputes.key("destination"), dispute.SerializeAsString());
+    EXPECT_FALSE(co_await register_as(2, elsewhere));
+    EXPECT_TRUE(co_await register_as(2, here));
+  });
+}
+
 TEST_F(ServiceTest, BothEndsOfARaceBetweenHandoverAndAbortLearnTheSameOutcome) {
   run([&]() -> Task<> {
     co_await prepare();

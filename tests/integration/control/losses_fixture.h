@@ -34,6 +34,12 @@ class LossesTest : public DomainsTest {
     co_await store_.put(std::move(key), record.SerializeAsString());
     co_await coordinator().catch_up();
   }
+  // The host stays away, so the coordinator sees its new boot before any list of that boot.
+  Task<> reboot_away(std::string host) {
+    co_await racks_->reboot(host);
+    racks_->set_away(host, true);
+    co_await coordinator().catch_up();
+  }
   void define_web(const std::string& host) {
     racks_->start_domain(host, "web", 1, kGuest);
     racks_->libvirt(host).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);

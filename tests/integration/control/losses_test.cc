@@ -147,7 +147,7 @@ TEST_F(LossesTest, ADomainThatIsDownLeavesTheListWhenItsOwnHostUndefinesIt) {
     co_await stored(1);
     co_await go_away(kSource);
     co_await confirm_off(kSource);
-    co_await racks_->reboot(kSource);
+    co_await reboot_away(kSource);
     define_web(kSource);
     racks_->set_away(kSource, false);
     co_await await_advice("`virsh start` on " + kSource);

@@ -23,7 +23,7 @@ class GapTest : public LossesTest, public testing::WithParamInterface<std::strin
   }
   Task<> reboot_source() {
     racks_->libvirt(kSource).domains.clear();
-    co_await racks_->reboot(kSource);
+    co_await reboot_away(kSource);
     racks_->set_away(kSource, false);
     co_await eventually([&] { return cluster().inventory.knows(kSource); });
     co_await stored(0);

@@ -228,8 +228,8 @@ class DomainHost {
 
   // ---- Autostarts: see libvirt/host/autostart_check.h. None of these calls asks libvirtd.
 
-  // After a boot the hook holds them, and then refuses some until libvirt has tried them all.
-  enum class Autostarts { kHeld, kBeingRefused, kDecided };
+  // Once libvirt begins them, the hook holds them, and then refuses some until all have been tried.
+  enum class Autostarts { kNotBegun, kHeld, kBeingRefused, kDecided };
   virtual Autostarts autostarts() { return Autostarts::kDecided; }
   struct Autostart {
     std::string uuid;

@@ -267,6 +267,22 @@ def test_a_stopped_domain_that_was_given_to_another_host_autostarts_there(lab):
     wait_until_running(fleet, LOST, "web")
 
 
+def test_a_libvirtd_that_starts_long_after_the_boot_starts_no_second_copy(lab, lun):
+    fleet = Fleet(lab, hosts=(1, 1))
+    definition = definition_of(fleet.start(LOST, "web", devices=lun(fleet, "web"), autostart=True))
+    fleet.wait_until_listed({"web": LOST})
+    fleet.cut_power(LOST, confirm=False)
+    lab.command("strike", "kill-libvirtd", LOST)
+    lab.command("undo", "power-loss")
+    wait_for(lambda: not fleet.running())
+    fleet.wait_until_live()
+    fleet.connection(OTHER).defineXML(definition).create()
+    wait_for(lambda: fleet.running() == {"web": OTHER})
+    lab.command("undo")
+    fleet.wait_for_libvirtd(LOST)
+    assert fleet.copy(LOST, "web") == STAYED_DOWN
+
+
 @pytest.mark.known_issue
 @pytest.mark.xfail(reason="it cannot tell this boot from one after which the domain must start")
 def test_a_host_without_its_daemon_starts_no_second_copy_of_a_domain_without_disks(lab):

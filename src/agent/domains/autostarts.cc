@@ -24,9 +24,11 @@ bool is_reason_to_wait(Objection::Kind kind) {
   return kind == Objection::UNKNOWN || kind == Objection::CORDONED;
 }
 
-bool has_unknown(const Objections& objections) {
-  return std::ranges::any_of(objections,
-                             [](auto& each) { return each.second == Objection::UNKNOWN; });
+// The hook may give up at any moment, since it began before this daemon. It would then start some
+// domains that it should refuse. So a known objection is never held back for an unknown one.
+bool is_worth_holding(const Objections& objections) {
+  const auto is_unknown = [](auto& each) { return each.second == Objection::UNKNOWN; };
+  return !objections.empty() && std::ranges::all_of(objections, is_unknown);
 }
 
 SecondCopy explain(const DomainHost::Autostart& domain, Objection::Kind kind) {
@@ -114,7 +116,7 @@ Task<> Autostarts::release() {
   const Time deadline = now() + kForSilentHosts;
   Objections objections = co_await find_objections(domains, AskAutostarts::BOOT);
   // Most silences are short, and then libvirt can make its autostarts itself, in its own order.
-  for (Duration delay = kAskInterval; has_unknown(objections) && now() + delay < deadline;
+  for (Duration delay = kAskInterval; is_worth_holding(objections) && now() + delay < deadline;
        delay *= 2) {
     co_await sleep(delay);
     objections = co_await find_objections(domains, AskAutostarts::BOOT);

@@ -24,6 +24,8 @@ using guest::DomainHost;
 // Each line has a UUID that must not autostart, and "waits" or "stays". A boot empties the
 // directory of this file, and of the next.
 constexpr char kRefusals[] = "/run/libvirt/gangway.barred-autostarts";
+// The hook makes this when it begins to hold. An earlier answer could be of any age by then.
+constexpr char kHold[] = "/run/libvirt/gangway.holds-autostarts";
 // A UUID follows. The hook copies a line into it when it refuses that domain, and adds "once" if it
 // has only such an autostart, whose link libvirt then removes. A later start empties the file.
 constexpr char kRefused[] = "/run/libvirt/gangway.refused-";
@@ -37,6 +39,7 @@ constexpr char kScript[] =
   if [ ! -e {1} ]; then
     # If libvirtd is restarted meanwhile, the next one must not take its autostarts for done.
     rm -f {3}/autostarted
+    : >{7}
     left={2}
     while [ ! -e {1} ] && [ $((left -= 1)) -ge 0 ]; do sleep 0.1; done
     [ -e {1} ] || timeout -s KILL 20 {4} {5} >{1}.$$ </dev/null ||
@@ -115,7 +118,7 @@ std::string text_of(const std::map<std::string, DomainHost::Refusal>& refusals) 
 std::string script_for_autostarts() {
   const std::string quoted = "'" + absl::StrReplaceAll(own_program, {{"'", R"('\'')"}}) + "'";
   return fmt::format(kScript, kDefinitions, kRefusals, kLongestHold / 100ms, kStateDirectory,
-                     quoted, kHooksOption, kRefused);
+                     quoted, kHooksOption, kRefused, kHold);
 }
 
 void answer_hook_if_asked(std::span<char*> words) {
@@ -139,7 +142,7 @@ void answer_hook_if_asked(std::span<char*> words) {
 DomainHost::Autostarts state_of_autostarts() {
   using enum DomainHost::Autostarts;
   const auto found = stat_or_absent(kRefusals);
-  if (!found) return kHeld;
+  if (!found) return stat_or_absent(kHold) ? kHeld : kNotBegun;
   return found->st_size > 0 ? kBeingRefused : kDecided;
 }
 

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <sys/sysmacros.h>
 
-#include <algorithm>
 #include <fstream>
 #include <regex>
 #include <sstream>
 
+#include "base/absent.h"
 #include "libvirt/storage/identity.h"
 #include "page/digest.h"
 
@@ -41,19 +41,35 @@ bool lacks_locks(const Path& file) {
   return false;
 }
 
-LockManager::LockManager(const Path& settings, std::function<bool(const Path&)> is_shared)
-    : is_shared_(std::move(is_shared)), name_(setting_in(settings / "qemu.conf", "lock_manager")) {
+LockManager::LockManager(const Path& settings, std::function<bool(const Path&)> is_shared,
+                         Path devices)
+    : is_shared_(std::move(is_shared)),
+      devices_(std::move(devices)),
+      name_(setting_in(settings / "qemu.conf", "lock_manager")) {
   if (name_ != "lockd" && name_ != "sanlock") name_.clear();
   const auto setting = std::bind_front(setting_in, settings / fmt::format("qemu-{}.conf", name_));
   if (name_ == "lockd") {
     locks_disks_ = setting("auto_disk_leases") != "0";
     lockspace_ = setting("file_lockspace_dir");
-    lockspaces_by_id_ = {setting("lvm_lockspace_dir"), setting("scsi_lockspace_dir")};
+    lvm_lockspace_ = setting("lvm_lockspace_dir");
+    scsi_lockspace_ = setting("scsi_lockspace_dir");
   } else if (name_ == "sanlock") {
     locks_disks_ = setting("auto_disk_leases") == "1";
     lockspace_ = setting("disk_lease_dir");
     if (lockspace_.empty()) lockspace_ = "/var/lib/libvirt/sanlock";
   }
+}
+
+// virtlockd uses these only for a device that has such an id, and treats any other as a file.
+Path LockManager::lockspace_by_id(const Path& device) const {
+  if (!device.native().starts_with("/dev")) return {};
+  std::error_code unknown;
+  Path facts = devices_ / std::filesystem::weakly_canonical(device, unknown).filename();
+  if (stat_or_absent(facts / "partition")) facts /= "..";
+  const std::string mapping = read_or_absent(facts / "dm/uuid").value_or("");
+  if (mapping.starts_with("LVM-")) return lvm_lockspace_;
+  const bool is_scsi = mapping.starts_with("mpath-") || stat_or_absent(facts / "device/vpd_pg83");
+  return is_scsi ? scsi_lockspace_ : Path();
 }
 
 // Without a lockspace, virtlockd locks the disk's own path, as QEMU does already. For a block
@@ -64,8 +80,7 @@ bool LockManager::protects(pugi::xml_node disk, bool is_running) const {
   const std::string path = disk.select_node("source/@file|source/@dev").attribute().value();
   if (!locks_disks_ || path.empty()) return false;
   const auto is_shared = [&](const Path& folder) { return !folder.empty() && is_shared_(folder); };
-  if (disk.select_node("source/@dev") && std::ranges::any_of(lockspaces_by_id_, is_shared))
-    return true;
+  if (const Path by_id = lockspace_by_id(path); !by_id.empty()) return is_shared(by_id);
   if (!is_shared(lockspace_)) return false;
   // A domain has no lease if it was started before libvirtd had read these settings.
   const page::Digest lease = page::sha256(as_bytes(path));

@@ -20,7 +20,7 @@ class Locks : public testing::Test {
     scratch_.write(fmt::format("qemu-{}.conf", manager), settings);
     const pugi::xml_document xml = parse_xml("<domain><devices>" + devices + "</devices></domain>");
     const auto is_shared = [&](const Path& folder) { return folder == shared_; };
-    return LockManager(shared_.parent_path(), is_shared)
+    return LockManager(shared_.parent_path(), is_shared, scratch_ / "block")
         .protects(xml.select_node("domain/devices/disk").node(), is_running);
   }
   std::string shared(const char* key) const {
@@ -38,9 +38,25 @@ TEST_F(Locks, StopASecondCopyOnlyInASharedLockspace) {
   EXPECT_FALSE(protects("lockd", shared("file_lockspace_dir") + "auto_disk_leases = 0"));
   EXPECT_FALSE(protects("nop", shared("file_lockspace_dir")));
   EXPECT_TRUE(protects("lockd", shared("file_lockspace_dir")));
-  EXPECT_TRUE(protects("lockd", shared("scsi_lockspace_dir")));
   EXPECT_FALSE(protects("sanlock", shared("disk_lease_dir")));
   EXPECT_TRUE(protects("sanlock", shared("disk_lease_dir") + "auto_disk_leases = 1"));
+}
+
+TEST_F(Locks, CoverADeviceByItsIdOnlyIfItHasThatKindOfId) {
+  const auto expect = [&](bool by_lvm, bool by_scsi) {
+    EXPECT_EQ(protects("lockd", shared("lvm_lockspace_dir")), by_lvm);
+    EXPECT_EQ(protects("lockd", shared("scsi_lockspace_dir")), by_scsi);
+  };
+  for (const char* folder : {"block/lun/dm", "block/lun/device"})
+    std::filesystem::create_directories(scratch_ / folder);
+  expect(false, false);
+  scratch_.write("block/lun/dm/uuid", "LVM-abc\n");
+  expect(true, false);
+  scratch_.write("block/lun/dm/uuid", "mpath-36001405\n");
+  expect(false, true);
+  std::filesystem::remove_all(scratch_ / "block/lun/dm");
+  scratch_.write("block/lun/device/vpd_pg83", "");
+  expect(false, true);
 }
 
 TEST_F(Locks, CoverADiskOnTheNetworkOnlyThroughALease) {

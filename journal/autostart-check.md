@@ -6,7 +6,7 @@ Or it returns with [an old system disk](bugs/old-disk-autostarts-a-second-copy.m
 The first design asked the coordinator, and after 30 s without an answer started everything. A refusal lasted for the whole boot, so every doubt had to be settled as "yes" or "no", and silence became "no".
 That left four ways to run twice: no control host answers, the new host is silent, the coordinator is new, or two hosts boot together.
 
-**The decision.** There is a third answer, *wait*. The hook holds the first autostart of a boot for up to 30 s, as before. It then refuses the domains that lack evidence, and leaves a note of each under `/run`.
+**The decision.** There is a third answer, *wait*. The hook holds the first autostart of a boot for up to 30 s, as before. `gangwayd` asks only once that hold has begun, since [libvirtd may come much later](bugs/late-libvirtd-autostarts-on-an-old-answer.md). It then refuses the domains that lack evidence, and leaves a note of each under `/run`.
 `gangwayd` goes on asking, and starts such a domain once it has evidence. The hook refuses a domain only once, so `virsh start` always works, with no daemon too. Any start ends the wait.
 
 | evidence | when it is used | what it takes |
@@ -35,6 +35,8 @@ libvirtd tells systemd that it is ready before it has started its domains (`virN
 
 **The cost.** A domain on a block device or a network disk, without a lock manager, now stays down after a boot in three cases: its host has no daemon; no coordinator answers and a peer is silent; or a silent host counts as above.
 If the control hosts are such domains and a host stays dead after a blackout, somebody must `virsh start` them. While a coordinator answers and a host is silent, the hold lasts up to 18 s.
+A domain that has had to wait also waits while its host is cordoned, since that host may have been called safe meanwhile. Without a coordinator, it waits while any peer defines it.
+A domain stays down, with an event, if `virsh migrate` moved it while no coordinator ran and both hosts have rebooted since: the rosters say that it ran elsewhere last.
 
 **What cannot be decided.** A host boots, and hears from nobody. In one world its domain runs elsewhere, and in the other the whole site is down. Its disk and its network are the same in both, so it must act alike in both.
 Only storage can tell them apart, and a lock does. Where there is none we chose by the harm:

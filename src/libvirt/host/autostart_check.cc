@@ -39,7 +39,7 @@ constexpr char kScript[] =
   if [ ! -e {1} ]; then
     # If libvirtd is restarted meanwhile, the next one must not take its autostarts for done.
     rm -f {3}/autostarted
-    : >{7}
+    touch {7}
     left={2}
     while [ ! -e {1} ] && [ $((left -= 1)) -ge 0 ]; do sleep 0.1; done
     [ -e {1} ] || timeout -s KILL 20 {4} {5} >{1}.$$ </dev/null ||

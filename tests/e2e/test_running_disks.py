@@ -142,6 +142,23 @@ def test_a_write_from_outside_is_not_lost(lab, how):
 
 
 @slow
+def test_a_resize_as_tracking_begins_is_not_blamed_on_qemu(lab):
+    fleet = RunningFleet(lab)
+    drain, released = fleet.drain_until("bulk")
+    with fleet.lock:
+        for target, expected in zip(("vda", "vdb"), fleet.expected):
+            fleet.domain(SOURCE, "db").blockResize(
+                target, 2 * SIZE, libvirt.VIR_DOMAIN_BLOCK_RESIZE_BYTES
+            )
+            expected += bytes(SIZE)
+    released.set()
+    drain.wait(300)
+    fleet.assert_whole_on_one_host()
+    report = (lab.layout.drain_reports / "0.json").read_text()
+    assert "ABORTED" in report and "in a way that Gangway does not know" not in report
+
+
+@slow
 @pytest.mark.parametrize("step", ["round", "defining"])
 @pytest.mark.parametrize(
     "change",

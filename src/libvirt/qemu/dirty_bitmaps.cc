@@ -51,6 +51,22 @@ bool is_name_of(const Path& spelled, const Path& plain) {
          (spelled.lexically_normal() == plain && std::filesystem::equivalent(spelled, plain));
 }
 
+uint64_t size_of(const json& node) {
+  return node.value(json::json_pointer("/image/virtual-size"), uint64_t{0});
+}
+
+bool has_size(const std::string& uri, const std::string& uuid, const std::string& name,
+              uint64_t bytes) {
+  const json nodes = order_for_disk(uri, uuid, "query-named-block-nodes", {{"flat", true}});
+  return std::ranges::any_of(nodes, [&](const json& node) {
+    return node.value("node-name", "") == name && size_of(node) == bytes;
+  });
+}
+
+Error resized() {
+  return Error(Error::kConflict, "a disk was resized or unplugged during its move");
+}
+
 }  // namespace
 
 // Newer releases of libvirt put no node above the file of a raw disk.
@@ -75,7 +91,7 @@ std::optional<WrittenDisk> find_written_disk(const std::string& uri, const std::
   }
   if (top.is_null()) return std::nullopt;
   WrittenDisk disk{top.value("node-name", ""), top["drv"] == "file" ? "raw" : top.value("drv", ""),
-                   top.value(json::json_pointer("/image/virtual-size"), uint64_t{0})};
+                   size_of(top)};
   if (top["drv"] == "file" && names.contains(disk.node.substr(0, disk.node.rfind('-')) + "-format"))
     throw Error(Error::kConflict, "QEMU does not say how it writes to {:.200}", path.string());
   for (const json& bitmap : top.value("dirty-bitmaps", json::array())) {
@@ -158,6 +174,8 @@ void DirtyBitmaps::find_in_heap() {
     }
   });
   if (std::ranges::count(bitmaps_, 0, &Bitmap::address) == 0) return;
+  // They are found by the disk's size, which may have changed since it was read.
+  if (!has_size(uri_, uuid_, node_, bytes_)) throw resized();
   throw Error(
       Error::kConflict,
       "its QEMU keeps dirty bitmaps in a way that Gangway does not know; use `virsh migrate "
@@ -192,8 +210,7 @@ disks::Extents DirtyBitmaps::peek() const {
   const std::optional<std::string> level = read_bits(bitmaps_[0]);
   const std::optional<std::string> mark = read_bits(bitmaps_.back());
   if (!qemu_.is_alive()) throw Error(Error::kFailed, "its QEMU has ended");
-  if (!level || !mark || mark->find_first_not_of('\0') == std::string::npos)
-    throw Error(Error::kConflict, "a disk was resized or unplugged during its move");
+  if (!level || !mark || mark->find_first_not_of('\0') == std::string::npos) throw resized();
   disks::Extents written;
   for (size_t at = 0; at < level->size(); at += 8) {
     for (auto word = load<uint64_t>(&as_bytes(*level)[at]); word != 0; word &= word - 1)

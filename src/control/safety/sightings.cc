@@ -10,6 +10,7 @@ namespace {
 using ledger::Route;
 
 constexpr int kMaxGone = 500;  // they go into the drain's record
+constexpr int kMaxRounds = 4;  // of questions, for guests that keep moving
 
 // Asks hosts, which brings the coordinator's lists up to date, and then finds guests in those.
 class Look {
@@ -28,6 +29,10 @@ class Look {
     for (const Rosters::Missing& each : cluster_.rosters.missing()) {
       if (!each.is_down) unheard_[each.domain.uuid()] = each.host;
     }
+  }
+
+  bool has_asked(const Names& hosts) const {
+    return std::ranges::all_of(hosts, [&](auto& host) { return asked_.contains(host); });
   }
 
   // The hosts whose answers tell whether the guest runs.
@@ -99,7 +104,8 @@ std::string describe(const Sighting& seen) {
 }  // namespace
 
 // A guest that is not where the lists had it may just have been started or migrated anywhere. So
-// there is a second round, and it asks all hosts before a domain counts as stopped.
+// there is a second round, and it asks all hosts before a domain counts as stopped. A guest may
+// move or stop in that round too, so more follow while they need a host that has not been asked.
 Task<Sightings> look_at_guests(ClusterView& cluster, proto::DrainRecord drain) {
   Sightings sightings;
   if (drain.routes().empty()) co_return sightings;
@@ -107,7 +113,8 @@ Task<Sightings> look_at_guests(ClusterView& cluster, proto::DrainRecord drain) {
   Look look(cluster);
   Names hosts;
   for (const Route& route : drain.routes()) hosts.merge(look.witnesses_of(route));
-  for (int round = 0; round < 2 && (round == 0 || !hosts.empty()); ++round) {
+  for (int round = 0; round < kMaxRounds; ++round) {
+    if (round == 1 ? hosts.empty() : round > 1 && look.has_asked(hosts)) break;
     co_await look.ask(std::exchange(hosts, {}));
     sightings.clear();
     bool lacks_domain = false, lacks_answer = false;

@@ -12,6 +12,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 MATCHER_P2(IsGone, guest, host, "") { return arg.guest() == guest && arg.source() == host; }
+MATCHER_P(RunsOn, host, "") { return arg.reason() == "it runs on " + host; }
 
 class SightingsTest : public DomainsTest {
  protected:
@@ -61,6 +62,22 @@ class SightingsTest : public DomainsTest {
     }
     co_await collect();
   }
+  Task<api::Drain> move_db_and_then_to_third_host() {
+    co_await add_db();
+    const api::Drain ended = co_await carry_out(move_of({"db"}, kDestination));
+    remove_db(kDestination);
+    racks_->start_domain(kThird, "db", 2, kGuest);
+    for (const auto* host : {&kDestination, &kThird}) co_await look_at(*host);
+    co_return ended;
+  }
+  bool moves_db_on_at_second_answer(const std::string& host) {
+    if (host != kThird || ++answers_ != 2) return false;
+    remove_db(kThird);
+    racks_->start_domain(kSource, "db", 2, kGuest);
+    return true;
+  }
+
+  int answers_ = 0;  // of kThird
 };
 
 TEST_F(SightingsTest, AMoveFailsIfAGuestLeavesItsPlaceMeanwhile) {
@@ -95,6 +112,27 @@ TEST_F(SightingsTest, ALaterAnswerLooksAgainAndTheListKeepsWhatWasTrue) {
     co_await go_away(kDestination);
     co_await depose();
     EXPECT_THAT((co_await finish(ended)).gone(), ElementsAre(IsGone("db", kDestination)));
+  });
+}
+
+TEST_F(SightingsTest, ALookFindsAGuestThatLeavesBeforeItsHostsSecondAnswer) {
+  test([&]() -> Task<> {
+    const api::Drain ended = co_await move_db_and_then_to_third_host();
+    racks_->complete_answer = [this](const proto::AskLibvirt&, proto::LibvirtAnswer& answer) {
+      moves_db_on_at_second_answer(answer.host());
+    };
+    EXPECT_THAT((co_await finish(ended)).gone(), ElementsAre(RunsOn(kSource)));
+  });
+}
+
+TEST_F(SightingsTest, ALookAsksTheHostAtWhichAGuestHasJustArrived) {
+  test([&]() -> Task<> {
+    const api::Drain ended = co_await move_db_and_then_to_third_host();
+    racks_->delay_answer = [this](std::string host) -> Task<> {
+      if (!moves_db_on_at_second_answer(host)) co_return;
+      for (const auto* end : {&kThird, &kSource}) co_await look_at(*end);
+    };
+    EXPECT_THAT((co_await finish(ended)).gone(), ElementsAre(RunsOn(kSource)));
   });
 }
 

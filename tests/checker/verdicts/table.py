@@ -88,6 +88,8 @@ def judge(folder):
                 print(f"  {key}: {text}")
             for promise in numbers:
                 broken_in[promise].add(name)
+        for key in (key for key in shown if shown[key] > SHOWN):
+            print(f"  {key}: and {shown[key] - SHOWN} more")
 
     defects = defaultdict(list)
     for script, numbers in known.open_defects():

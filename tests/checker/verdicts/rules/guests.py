@@ -6,6 +6,8 @@ from independent.rules.late_pauses import unfounded_changes, without_figures
 
 from ..story import CONTROL, LOSS, SILENT, deleted, refusal
 
+SLACK = 5  # seconds between a change of a guest's process and libvirt's word of it
+
 
 def one_place_and_byte_for_byte(s):
     for guest, instances in s.instances.items():
@@ -45,7 +47,7 @@ def outcomes_stand(s):
     for drain, sightings in s.sightings.items():
         for call, change in unfounded_changes(sightings):
             yield "E11", call.end, f"{drain} had finished, and then {change}"
-        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains", "stranded")
+        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains", "stranded", "gone")
         fixed = lambda d: {k: v for k, v in without_figures(d).items() if k not in free}
         ended = [(c, fixed(d)) for c, d in sightings if d["state"] == "FINISHED"]
         for call, later in ended[1:]:
@@ -74,6 +76,37 @@ def outcomes_stand(s):
                 and not s.struck(move.opened, move.decided + 20, [move.destination], LOSS)
             ):
                 yield "J2", move.decided, f"the move of {guest} to {move.destination} is committed, and its log does not show it"
+
+
+def gone_guests_follow_their_guests(s):
+    """api.proto: a list of drains has `gone` as each ended, and an answer about one looks afresh.
+    So a guest's entry may change only once that guest has started, moved or ended, or in a fault.
+    """
+
+    def has_cause(guest, begin, end):
+        spans = [(it.born, it.born) for it in s.instances.get(guest, ())]
+        spans += [(it.alive, it.dead) for it in s.instances.get(guest, ()) if it.dead < math.inf]
+        spans += [
+            (move.opened or 0, move.decided or math.inf)
+            for move in s.moves.values()
+            if move.guest == guest
+        ]
+        return s.struck(begin - 30, end) or any(
+            first <= end + SLACK and begin - SLACK <= last for first, last in spans
+        )
+
+    for drain, sightings in s.sightings.items():
+        ended = [(c, d) for c, d in sightings if d["state"] == "FINISHED"]
+        listed = [(c, d.get("gone", [])) for c, d in ended if c.op == "drains"]
+        if changed := [call for call, gone in listed if gone != listed[0][1]]:
+            yield "E11", changed[0].end, f"the list of drains changed `gone` of {drain}"
+        fresh = [(c, d.get("gone", [])) for c, d in ended if c.op != "drains"]
+        for (before, old), (call, new) in zip(fresh, fresh[1:]):
+            for guest in sorted(
+                {each["guest"] for each in old + new if (old + new).count(each) == 1}
+            ):
+                if not has_cause(guest, min(before.begin, call.begin), call.end):
+                    yield "E11", call.end, f"the finished drain {drain} changed its word on where {guest} is"
 
 
 def restarts_are_needed_exact_and_reported(s):
@@ -263,6 +296,7 @@ def lists_tell_the_truth(s):
 RULES = (
     one_place_and_byte_for_byte,
     outcomes_stand,
+    gone_guests_follow_their_guests,
     restarts_are_needed_exact_and_reported,
     lists_tell_the_truth,
 )

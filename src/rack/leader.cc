@@ -307,6 +307,8 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   }
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
   report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
+  report.set_exceeds_cap(uplink_->budget(Uplink::kOut).exceeds_cap() ||
+                         uplink_->budget(Uplink::kIn).exceeds_cap());
   report.mutable_staged()->Swap(&ended_passes_);
   report.set_idle_us(to_microseconds(idle_));
   uplink_->charge(Uplink::kIn, wire_size(request));

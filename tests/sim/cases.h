@@ -41,5 +41,6 @@ void replace_a_leader(uint64_t seed);
 void replace_the_leader_of_a_full_rack(uint64_t seed);
 void strand_bytes_between_leaders(uint64_t seed);
 void mend_a_path_into_a_full_uplink(uint64_t seed);
+void lower_the_cap_of_a_full_uplink(uint64_t seed);
 
 }  // namespace gangway::sim

@@ -210,6 +210,7 @@ constexpr Case kCases[] = {
      "a move outwaited a silence that began in its pause"},
     {"ClaimsOfASilentMove", go_around_a_silence, "a move took over the claims of a silent one"},
     {"CapAfterASilence", mend_a_path_into_a_full_uplink, "a path mended into a full uplink"},
+    {"LoweredCap", lower_the_cap_of_a_full_uplink, "a lowered cap was kept"},
     {"CapAfterASilentMove", mend_a_moves_path_into_a_full_uplink,
      "a move's path mended into a full uplink"},
     {"SlowSource", outwait_a_slow_source,

@@ -29,6 +29,7 @@ struct Site {
   std::vector<std::string> destinations;
   MemoryLedger* ledger = nullptr;
   std::map<std::string, rack::Member*> members;
+  std::map<std::string, uint64_t> kept_caps;  // by rack, as its leader has reported
 };
 auto& site = *new Site;
 
@@ -108,7 +109,10 @@ Task<> tell_cap(net::Network& network, std::string rack) {
   gang.set_fingerprint_bytes(8);
   const std::string leader = site.ledger->leaders[rack].record().host();
   if (leader.empty()) co_return;
-  co_await (co_await network.shared(leader, leader))->call<proto::RackReport>(request);
+  const net::ConnectionPtr connection = co_await network.shared(leader, leader);
+  const auto report = co_await connection->call<proto::RackReport>(request);
+  if (report.hosts_complete() && !report.exceeds_cap())
+    site.kept_caps[rack] = request.cap_bits_per_second();
 }
 
 Task<> run_control_host(Machine& machine) {
@@ -305,6 +309,24 @@ void mend_a_path_into_a_full_uplink(uint64_t seed) {
   world().run_for(4s);
   require(lost_in(1s) < 0.2, "the uplink has not recovered");
   note("a path mended into a full uplink");
+}
+
+// The audit takes up the lower cap at the instant at which `set-cap` would reply. A receiver may be
+// frozen meanwhile, so that the old grants' bytes wait in their sockets.
+void lower_the_cap_of_a_full_uplink(uint64_t seed) {
+  constexpr uint64_t kLowCap = 8'000'000;
+  build_site(seed, 1200e6, 1, /*has_long_paths=*/seed % 2 == 0);
+  world().run_for(world().between(1s, 2s));
+  if (seed % 3 == 0) freeze(machine_named(leader_of("b").name == "b0" ? "b1" : "b0"), 1s);
+  site.cap = kLowCap;
+  const auto is_kept = [] {
+    return site.kept_caps["a"] == kLowCap && site.kept_caps["b"] == kLowCap;
+  };
+  require(world().run_until(is_kept, 10s), "the leaders never say that they keep the lower cap");
+  enforce_cap(kLowCap);
+  world().run_for(3s);
+  require(lost_in(2s) < 1, "the uplink has not recovered");
+  note("a lowered cap was kept");
 }
 
 }  // namespace gangway::sim

@@ -241,6 +241,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
   proto::RackReport report;
   report.set_term(1);
   report.set_hosts_complete(true);
+  report.set_exceeds_cap(exceeds_cap);
   for (const auto& name : rack.hosts) {
     if (!std::exchange(hosts_.at(name).has_new_domains, false) && only_moves_change_domains)
       continue;

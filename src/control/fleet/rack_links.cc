@@ -160,7 +160,7 @@ Task<> RackLinks::keep_in_sync(std::string rack, etcd::Revision leader,
     link.asked = sent;
     link.calling_since = Time::max();
     const bool busy = !link.gangs.empty() || !sync_request.orders().empty() ||
-                      !link.started.empty() || !report.hosts_complete() ||
+                      !link.started.empty() || !report.hosts_complete() || report.exceeds_cap() ||
                       link.heard_hosts.size() < records_.hosts_in(rack).size();
     co_await link.changed.until([&] { return dropped() || link.dirty; },
                                 sent + (busy ? kBusyInterval : kIdleInterval));
@@ -172,6 +172,8 @@ proto::SyncRack RackLinks::compose(Link& link) const {
   proto::SyncRack sync_request;
   sync_request.set_term(term_.number());
   sync_request.set_cap_bits_per_second(link.spec.cap);
+  // The leader may take up a higher cap although its reply never comes.
+  if (link.kept_cap != 0) link.kept_cap = std::max(link.kept_cap, link.spec.cap);
   sync_request.set_reserve_bytes_per_second(link.spec.reserve);
   sync_request.mutable_gangs()->Add(link.spec.gangs.begin(), link.spec.gangs.end());
   sync_request.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
@@ -201,6 +203,11 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
   link.gangs = std::move(gangs);
   // The leader takes up a new cap at the instant of its report.
   link.meter.note(report, std::exchange(link.cap, sent.cap_bits_per_second()), now());
+  // A new leader learns of the last one's grants as its hosts join.
+  if (report.hosts_complete() && !report.exceeds_cap() &&
+      std::exchange(link.kept_cap, link.cap) != link.cap) {
+    term_.wake();
+  }
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
   const bool was_given_up = std::exchange(link.given_up, false);
@@ -319,7 +326,8 @@ bool RackLinks::expects_staging(const std::string& rack, const std::string& gang
 
 Task<> RackLinks::await_caps() {
   const auto is_kept = [](const Link& link) {
-    return link.given_up || link.leader == 0 || (link.cap != 0 && link.cap <= link.spec.cap);
+    return link.given_up || link.leader == 0 ||
+           (link.kept_cap != 0 && link.kept_cap <= link.spec.cap);
   };
   // Only a step puts the stored caps into the racks' specs.
   const Time stored = now();
@@ -327,8 +335,13 @@ Task<> RackLinks::await_caps() {
   const auto are_kept = [&] {
     return last_step_ > stored && std::ranges::all_of(std::views::values(links_), is_kept);
   };
-  if (!co_await term_.until(are_kept, 2 * kTimeout))
-    throw Error(Error::kUnknown, "the cap is stored, but a rack's leader has not heard of it yet");
+  if (co_await term_.until(are_kept, 2 * kTimeout)) co_return;
+  for (const auto& [rack, link] : links_) {
+    if (is_kept(link) || link.cap == 0 || link.cap > link.spec.cap) continue;
+    throw Error(Error::kUnknown,
+                "the cap is stored, but rack {} may still send bytes that it granted before", rack);
+  }
+  throw Error(Error::kUnknown, "the cap is stored, but a rack's leader has not heard of it yet");
 }
 
 const proto::StagePass* RackLinks::ended_pass(uint64_t order) const {

@@ -103,6 +103,29 @@ TEST_F(PlacesTest, TheSpellingsOfARackShareItsOwnCap) {
   });
 }
 
+TEST_F(PlacesTest, OnlyALoweredCapWaitsForEarlierGrants) {
+  test([&]() -> Task<> {
+    api::SetRackCap cap;
+    cap.set_rack("r2");
+    cap.set_cap_bits_per_second(kDefaultCap / 4);
+    co_await cluster_api().set_rack_cap(cap, "ada");
+    racks_->exceeds_cap = true;
+    cap.set_cap_bits_per_second(kDefaultCap / 2);
+    co_await cluster_api().set_rack_cap(cap, "ada");
+    co_await eventually([&] { return racks_->cap("r2") == kDefaultCap / 2; });
+
+    cap.set_cap_bits_per_second(kDefaultCap / 4);
+    TaskGroup request;
+    request.start([&]() -> Task<> { co_await cluster_api().set_rack_cap(cap, "ada"); });
+    co_await eventually([&] { return racks_->cap("r2") == kDefaultCap / 4; });
+    for (int reports = 0; reports < 5; ++reports)
+      co_await coordinator().reconciler()->cluster.racks.refresh("r2");
+    EXPECT_EQ(request.running(), 1);
+    racks_->exceeds_cap = false;
+    co_await request.join();
+  });
+}
+
 TEST_F(PlacesTest, TheSpellingsOfARackShareADrainsCap) {
   test([&]() -> Task<> {
     co_await add_rack("r02");

@@ -283,6 +283,25 @@ def test_a_libvirtd_that_starts_long_after_the_boot_starts_no_second_copy(lab, l
     assert fleet.copy(LOST, "web") == STAYED_DOWN
 
 
+def test_a_domain_that_stopped_here_and_then_ran_elsewhere_does_not_autostart(lab, lun):
+    fleet = Fleet(lab, hosts=(1, 1))
+    domain = fleet.start(LOST, "web", devices=lun(fleet, "web"), autostart=True)
+    definition, uuid = definition_of(domain), domain.UUIDString().encode()
+    is_stored = lambda host: uuid in etcdctl(lab, "get", f"/gangway/rosters/{host}")
+    wait_for(lambda: is_stored(LOST))
+    domain.destroy()
+    wait_for(lambda: not fleet.running())
+    fleet.cut_power(LOST, confirm=False)
+    (second := fleet.connection(OTHER).defineXML(definition)).create()
+    wait_for(lambda: is_stored(OTHER) and not is_stored(LOST))
+    second.destroy()
+    wait_for(lambda: not fleet.running())
+    lab.command("undo")
+    fleet.wait_for_libvirtd(LOST)
+    wait_until_refused(lab, "web", "it ran on another host last")
+    assert fleet.copy(LOST, "web") == STAYED_DOWN
+
+
 @pytest.mark.known_issue
 @pytest.mark.xfail(reason="it cannot tell this boot from one after which the domain must start")
 def test_a_host_without_its_daemon_starts_no_second_copy_of_a_domain_without_disks(lab):

@@ -25,6 +25,18 @@ constexpr size_t kHostsInOneWrite = 32;  // each may have an event too
 constexpr Duration kWriteInterval = 100ms;
 constexpr double kBytesPerSecondOfHost = 2e3;  // it may change its list as often as it likes
 
+// A stop says where a domain ran last, but only until it runs on another host. Returns whether any
+// has. A silent host's list may be from before the stop.
+bool forget_outdated_stops(const ClusterView& cluster, const std::string& host,
+                           proto::Roster& roster) {
+  const int before = roster.stopped_size();
+  erase_if(*roster.mutable_stopped(), [&](const Domain& each) {
+    const std::string runner = host_that_runs(cluster, "", each.uuid());
+    return !runner.empty() && runner != host && cluster.racks.live(runner);
+  });
+  return roster.stopped_size() < before;
+}
+
 }  // namespace
 
 std::string host_that_runs(const ClusterView& cluster, const std::string& name,
@@ -107,7 +119,8 @@ void Rosters::step(const Changes& changes) {
     next_review_ = now() + kReviewInterval;
     due_.merge(unheard_);  // a first list that is empty changes no guest
     due_.insert(with_losses_.begin(), with_losses_.end());
-    for (const auto& [name, host] : hosts_) {  // nor does the removal of a stopped domain
+    for (auto& [name, host] : hosts_) {  // nor does the removal of a stopped domain
+      if (forget_outdated_stops(cluster_, name, host.roster)) due_.insert(name);
       const Listing& listing = cluster_.inventory.listing(name);
       const auto has_gone = [&](const Domain& each) {
         return !listing.domains.contains(each.uuid());

@@ -26,5 +26,5 @@ A return to a host that is over half full [had no room](bugs/own-old-copy-blocks
 | Let any old copy give way | Another domain would lose its last resort |
 | **Only that disk's own, and only if that makes enough room** | Chosen. The copy becomes the move's hint, so only changed blocks cross |
 
-An old copy that went to another host than the sender is removed instead, since the sender may never have had those blocks.
+A copy that any program has open [does not give way](bugs/old-copy-is-overwritten-under-its-reader.md). An old copy that went to another host than the sender is removed instead, since the sender may never have had those blocks.
 The sender has the disk open at that moment, which is as much as the expiry of an old copy asks for. If it is lost in that move, the domain has no copy left.

@@ -126,7 +126,7 @@ bool give_up_old_copies(const Directories& directories, const Hint& own_hint, co
   if (has_room(own_hint.file, promised + lacking)) return false;
   std::vector<OldCopy> own = old_copies_at(directories, path);
   std::erase_if(own, [&](const OldCopy& old) {
-    return old.uuid != uuid || bytes_in({old}, own_hint.file) == 0;
+    return old.uuid != uuid || bytes_in({old}, own_hint.file) == 0 || is_in_use(old);
   });
   const uint64_t freed = std::min(bytes_in(own, own_hint.file), lacking);
   if (!has_room(own_hint.file, promised + lacking - freed)) return false;

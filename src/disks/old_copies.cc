@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include <csignal>
 #include <map>
 #include <ranges>
+#include <thread>
 
 #include "base/absent.h"
 #include "base/error.h"
@@ -79,6 +81,22 @@ uint64_t bytes_in(const std::vector<OldCopy>& copies, const File& file) {
       bytes += status->st_blocks * S_BLKSIZE;
   }
   return bytes;
+}
+
+// The kernel gives this lease only to a file's sole user: see also Image::is_open_for_writing().
+bool is_in_use(const OldCopy& old) {
+  constexpr Duration kLongestLook = 1s, kAskAgain = 20ms;
+  if (!old.place.status()) return false;
+  const Image image(find_regular_file(old.place), old.place.path, O_RDONLY);
+  const int descriptor = image.file().descriptor();
+  ::fcntl(descriptor, F_SETSIG, SIGURG);
+  for (const Time deadline = now() + kLongestLook; ::fcntl(descriptor, F_SETLEASE, F_WRLCK) != 0;
+       std::this_thread::sleep_for(kAskAgain)) {
+    if (errno != EAGAIN) throw system_error("finding out who uses " + old.place.path.string());
+    if (now() > deadline) return true;
+  }
+  ::fcntl(descriptor, F_SETLEASE, F_UNLCK);
+  return false;
 }
 
 std::shared_ptr<const Image> find_old_copy(const Directories& directories, const Path& path,

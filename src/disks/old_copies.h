@@ -21,6 +21,8 @@ std::vector<OldCopy> find_expired(const Directories& directories, Duration age);
 std::vector<OldCopy> old_copies_at(const Directories& directories, const Path& path);
 // The room that those would set free on the file system of `file`.
 uint64_t bytes_in(const std::vector<OldCopy>& copies, const File& file);
+// Whether any program has it open, even to read. It waits a moment for one that only looks at it.
+bool is_in_use(const OldCopy& old);
 
 // The latest that was left of that domain's disk when it went to `sender`. Null if there is none.
 // Another sender does not get to compare its blocks with it, since it may never have had the disk.

@@ -88,6 +88,30 @@ def test_a_domain_returns_past_a_backing_file_only_if_that_is_its_own(lab, base)
         assert fleet.digest(SOURCE, "db.raw") == left
 
 
+def test_a_base_stays_if_an_overlay_reaches_it_through_the_domains_own_layer(lab):
+    fleet = LocalFleet(lab)
+    fleet.raw("base.raw", 64 * MIB)
+    fleet.overlay("middle", IMAGES / "base.raw", "raw")
+    fleet.overlay("top", IMAGES / "middle", "qcow2")
+    fleet.write(SOURCE, "top", 7)
+    fleet.start(SOURCE, "db", devices=drive("top", form="qcow2"))
+    fleet.wait_until_listed({"db": SOURCE})
+
+    def move_to(host, status=0):
+        words = ["vm", "move", "db", "--to", host, "--max-pause", "60s"]
+        said = lab.gangway(*words, status=status).stdout
+        wait_for(lambda: not move_files(lab))
+        return said
+
+    move_to(DESTINATION)
+    move_to(SOURCE)
+    base = fleet.digest(DESTINATION, "base.raw")
+    fleet.overlay("clone", "middle", "qcow2", host=DESTINATION)
+    fleet.tool(SOURCE, *"virsh blockcommit db vda --active --pivot".split())
+    assert "already has a file" in move_to(DESTINATION, status=3)
+    assert fleet.digest(DESTINATION, "base.raw") == base
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("change", ["has a user", "is written", "is linked"])
 def test_it_stays_if_others_have_taken_it_up(lab, change):

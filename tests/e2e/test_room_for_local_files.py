@@ -91,3 +91,17 @@ def test_a_returning_disk_takes_the_room_of_its_own_old_copy_and_of_no_other(lab
     assert all(fleet.digest(SOURCE, name) == content[name] for name in "ab")
     (old,) = fleet.hidden(SOURCE, ".old")
     assert fleet.digest(SOURCE, old) == content["c"]
+
+
+def test_an_old_copy_does_not_give_way_while_another_domain_reads_it(lab):
+    fleet, limit = LocalFleet(lab), ["--max-pause", "60s"]
+    add_domain(fleet, "a")
+    content = fleet.digest(SOURCE, "a")
+    fleet.wait_until_listed({"a": SOURCE})
+    lab.gangway("vm", "move", "a", "--to", DESTINATION, *limit)
+    wait_for(lambda: not move_files(lab))
+    (old,) = fleet.hidden(SOURCE, ".old")
+    fleet.start(SOURCE, "rescue", devices=drive(old, more="<readonly/>"))
+    leave_room(fleet, SOURCE, SIZE // 2)
+    said = lab.gangway("vm", "move", "a", "--to", SOURCE, *limit, status=3).stdout
+    assert "has no room" in said and fleet.digest(SOURCE, old) == content

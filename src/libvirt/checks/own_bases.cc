@@ -37,6 +37,19 @@ std::set<Path> files_opened_to_write(const std::string& arguments) {
   return written;
 }
 
+// At any depth: the layers between them may be the domain's own, or in another directory.
+bool may_stand_on(const Path& image, const Path& base) try {
+  const auto is_base = [id = file_id(base)](const Path& file) {
+    return !file.empty() && file_id(file) == id;
+  };
+  return std::ranges::any_of(links_of_chain(image), [&](const ChainLink& link) {
+    return (link.file != image && is_base(link.file)) || is_base(link.data_file);
+  });
+} catch (const Error& error) {
+  if (error.kind() != Error::kInvalid) throw;
+  return true;  // its chain cannot be followed
+}
+
 // An overlay that no domain names may yet be used, and so may another domain's old copy.
 bool has_overlay_of_others(const Path& base, const std::string& uuid,
                            const disks::Directories& directories) {
@@ -46,11 +59,8 @@ bool has_overlay_of_others(const Path& base, const std::string& uuid,
       const std::string name = each.path().filename();
       const bool is_own = name.starts_with(disks::kOwnPrefix) &&
                           (name.ends_with(disks::kHint) || absl::StrContains(name, uuid + "@"));
-      const std::optional<Qcow2Header> header = is_own ? std::nullopt : header_of(each.path());
-      if (!header || disks::owner_of_base(each.path()) == uuid) continue;
-      for (const Path& named : {header->backing_file, header->data_file}) {
-        if (!named.empty() && file_id(named) == file_id(base)) return true;
-      }
+      if (!is_own && disks::owner_of_base(each.path()) != uuid && may_stand_on(each.path(), base))
+        return true;
     }
   }
   return false;

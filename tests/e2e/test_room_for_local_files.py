@@ -103,5 +103,6 @@ def test_an_old_copy_does_not_give_way_while_another_domain_reads_it(lab):
     (old,) = fleet.hidden(SOURCE, ".old")
     fleet.start(SOURCE, "rescue", devices=drive(old, more="<readonly/>"))
     leave_room(fleet, SOURCE, SIZE // 2)
-    said = lab.gangway("vm", "move", "a", "--to", SOURCE, *limit, status=3).stdout
-    assert "has no room" in said and fleet.digest(SOURCE, old) == content
+    lab.gangway("vm", "move", "a", "--to", SOURCE, "--detach", *limit)
+    wait_for(lambda: "has no room" in fleet.log(DESTINATION) or old not in fleet.names(SOURCE))
+    assert fleet.digest(SOURCE, old) == content

@@ -26,17 +26,29 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 ## Disturbed runs
 
 The 136 short end-to-end cases that are new in `84bc1e2d` ran once each under `tools/shake`, at strength 1, two at a time on three cores. None failed.
-One run each excludes little. The older labs have not been shaken.
-At `472eb47b` all C++ tests ran twice with every disturbance at strength 2: 2 of 3,428 runs failed, both of the last test below. The tests that were new at `91050ccc` ran six or eight times in crowded cores, with no failure in 360 runs.
+One run each excludes little.
+At `472eb47b` all C++ tests ran twice with every disturbance at strength 2: 2 of 3,428 runs failed, both of the table's last test. The tests that were new at `91050ccc` ran six or eight times in crowded cores, with no failure in 360 runs.
+
+At `afc02fca`, 1,021 of CI's 1,022 labs that are not `large` ran once each with `late+syncs+steps+stalls`, 174 of them at strength 2 and the others at 1.
+Another 41 runs, of tests that looked fragile, also had `wakes+libvirt`. And 107 short tests ran with `late` alone at strength 3. Of these 1,169 runs 17 failed:
+
+- Three were wrong tests, which are the first three rows below.
+- **Fourteen were starved**, since up to 16 labs shared five or seven cores. Their stores timed out for minutes. Each of those 13 tests then passed at strength 2 on two cores of its own, several in a tenth of the time. Give each lab a core.
 
 | test | what the disturbance showed | cure |
 |---|---|---|
+| `same_damage_on_two_members_is_believed` | It raced the coordinator's tidying, which rewrites an old cordon within 5 s. A sleep of 7 s fails it too | An unreadable roll holds that rewrite off. Without the checksums it still shows the defect |
+| `isolating_a_staged_domain_resends…` | It took for granted which of two guests goes first | A hook holds the second |
+| `test_a_running_guest_takes_its_iso…` | Its return had the default limit of 300 ms for a pause | 60 s, like its drain. So has the last drain of `repeated_acceptance_of_a_backup_waits_for_ever` |
+| `test_a_neighbour_can_test_its_guesses…` | Nothing, but it took a log's existence for its first pages | It waits for the pages |
 | `test_no_revision_of_an_accepted_store…` | etcd's lead changed during one of the test's own reads | It repeats the read |
 | `RollTest.…IfTheStoreGetsWritesTwice` | In 7 of 106 runs at strength 4, a request found the coordinator's cache 3 s behind. We first took that for a false alarm. With slow syncs, etcd is silent for 1 s under the first moves' doubled writes, which ends the watch, and the next one takes 3.5 s to begin | The test asks again, as the command does. The watch is unchanged |
 | `CancelSwitchover.GuestThatIsTooSlowToRead…` | A stall of 80 ms fell into the stop of a pause, so that pause was rightly not blamed on its reading, and the guest got a third | None: a false alarm |
 
 **Not traced:** `Faults.HostThatIsNamedForAnImageWhichItNeverSawGetsIt` failed once on a crowded machine, where the host's log was missing. It then passed 316 times, 200 of them disturbed.
-It waits for a line that the image's other mirror may write too, but no log shows that this was the cause.
+It waited for a line that the image's other mirror may write too. In 144 more disturbed runs no mirror wrote it first, so that cause is unproven. The test now waits for the host's own log as well.
+
+**A lead:** in the starved labs the store's lead changed hands up to 44 times in three minutes, because [the probe of a disk](../src/etcd/supervisor/disk_probe.cc) also times the wait for a core, and a new leader may hand on at once. Whether that makes an overload worse was not measured.
 
 A review proposed raising a full rack's lowest cap to 8 Mbps, since pages got 48.8% of 7. They can now be granted 52%, and three runs of that test passed after 4 s of its 25. So the cap stays.
 

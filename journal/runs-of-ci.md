@@ -48,6 +48,11 @@ Another 41 runs, of tests that looked fragile, also had `wakes+libvirt`. And 107
 **Not traced:** `Faults.HostThatIsNamedForAnImageWhichItNeverSawGetsIt` failed once on a crowded machine, where the host's log was missing. It then passed 316 times, 200 of them disturbed.
 It waited for a line that the image's other mirror may write too. In 144 more disturbed runs no mirror wrote it first, so that cause is unproven. The test now waits for the host's own log as well.
 
+The 37 labs that are new or changed since `afc02fca` ran six or seven times each at strength 2, also with `libvirt`, and nine C++ tests of that time 18 times each. Only this one failed:
+
+**Not traced:** `test_the_check_is_skipped_if_the_old_disks_cannot_be_read`, in 2 of 16 crowded runs. The move aborted with "tracking the writes to its disks: libvirtd did not answer in 20.0 s", and the test took that abort's last call for the handover.
+Both times the unanswered call began 3 s after the quiet stop, so probably near the pause. `RunningFleet`'s relay holds such a call while it writes to the disks, so the cause may be in the relay or in the product. Other tests of that fleet may be exposed too.
+
 **A lead:** in the starved labs the store's lead changed hands up to 44 times in three minutes, because [the probe of a disk](../src/etcd/supervisor/disk_probe.cc) also times the wait for a core, and a new leader may hand on at once. Whether that makes an overload worse was not measured.
 
 A review proposed raising a full rack's lowest cap to 8 Mbps, since pages got 48.8% of 7. They can now be granted 52%, and three runs of that test passed after 4 s of its 25. So the cap stays.

@@ -1,8 +1,6 @@
 #include "guest/process/process_memory.h"
 
-#include <fcntl.h>
 #include <linux/magic.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -12,7 +10,6 @@
 
 #include "base/error.h"
 #include "guest/process/evidence.h"
-#include "guest/process/mappings.h"
 #include "guest/process/remote_userfaultfd.h"
 
 namespace gangway::guest {
@@ -24,46 +21,7 @@ iovec remote(Block part) {
   return {reinterpret_cast<void*>(part.address), part.bytes};  // NOLINT(performance-no-int-to-ptr)
 }
 
-File try_open(const Process& process, std::string_view name) {
-  return File(
-      ::open(fmt::format("/proc/{}/{}", process.pid(), name).c_str(), O_RDONLY | O_CLOEXEC));
-}
-
-File open_mapped(const Process& process, uint64_t begin, uint64_t end) {
-  return try_open(process, fmt::format("map_files/{:x}-{:x}", begin, end));
-}
-
-bool is_on(int64_t file_system, const File& file) {
-  struct statfs system{};
-  return ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == file_system;
-}
-
-std::vector<procfs::Region> mappings_of(const Process& process, const Block& block) {
-  auto regions =
-      procfs::regions_overlapping(process.pid(), block.address, block.address + block.bytes);
-  if (!regions)
-    throw system_error(fmt::format("reading the mappings of process {}", process.pid()));
-  return std::move(*regions);
-}
-
 }  // namespace
-
-std::vector<Block> find_ram_blocks(const Process& process) {
-  const auto smaps = procfs::read(process.pid(), "smaps");
-  if (!smaps || !process.is_alive()) {
-    throw Error(Error::kFailed, "the mappings of process {} cannot be read", process.pid());
-  }
-  std::vector<Block> blocks;
-  for (const procfs::Region& region : procfs::parse_maps(*smaps)) {
-    if (!region.writable || !region.has_flag("dc")) continue;
-    // QEMU puts a guard page after each block, so mappings that touch are parts of one.
-    if (blocks.empty() || blocks.back().address + blocks.back().bytes != region.begin) {
-      blocks.push_back({region.begin, 0});
-    }
-    blocks.back().bytes += region.end - region.begin;
-  }
-  return blocks;
-}
 
 ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool may_track)
     : process_(std::move(process)),
@@ -101,7 +59,8 @@ void ProcessMemory::look_at_mappings() const {
     is_anonymous_[i] = covered >= blocks_[i].address + blocks_[i].bytes;
     is_shared_file_[i] = std::ranges::any_of(regions, [&](const procfs::Region& region) {
       return region.shared && region.offset == 0 &&
-             blocks_[i] == Block{region.begin, region.end - region.begin};
+             blocks_[i] == Block{region.begin, region.end - region.begin} &&
+             is_on(TMPFS_MAGIC, open_mapped(process_, region.begin, region.end));
     });
   }
 }
@@ -137,9 +96,33 @@ std::vector<ProcessMemory::Run> ProcessMemory::runs_of(std::span<const PageNumbe
   return runs;
 }
 
-// process_vm_readv pins the pages, and that undoes KSM's merging. /proc/PID/mem is half as fast.
+// To read a hole of shared memory would allocate it.
 void ProcessMemory::read(std::span<const PageNumber> pages, MutableBytes into) const {
   GANGWAY_CHECK(into.size() >= pages.size() * kPageSize);
+  size_t done = 0;
+  const auto read_until = [&](size_t end) {
+    if (end == done) return;
+    read_through_mapping(pages.subspan(done, end - done), into.subspan(done * kPageSize));
+  };
+  const bool has_shared =
+      std::ranges::any_of(is_shared_file_, [](const auto& is) { return is.load(); });
+  for (const Run& run : has_shared ? runs_of(pages) : std::vector<Run>()) {
+    if (!is_shared_file_[run.block]) continue;
+    const auto found = residence(pages.subspan(run.index, run.part.bytes / kPageSize));
+    for (size_t i = 0; i < found.size(); ++i) {
+      if (found[i] != Residence::kHole) continue;
+      read_until(run.index + i);
+      std::ranges::fill(into.subspan((run.index + i) * kPageSize, kPageSize), 0);
+      done = run.index + i + 1;
+    }
+  }
+  if (done > 0) throw_if_gone();  // or the file was another process's
+  read_until(pages.size());
+}
+
+// process_vm_readv pins the pages, and that undoes KSM's merging. /proc/PID/mem is half as fast.
+void ProcessMemory::read_through_mapping(std::span<const PageNumber> pages,
+                                         MutableBytes into) const {
   const bool may_allocate =
       !std::ranges::all_of(is_anonymous_, [](const auto& is) { return is.load(); });
   std::optional<OnGuestsNodes> nodes;
@@ -302,13 +285,15 @@ PageNumber ProcessMemory::end_of_hole(PageRange range) const {
 }
 
 // process_vm_writev allocates the pages before it copies, and here has nothing to copy from. Unlike
-// a real write, that cannot undo what another thread is placing.
+// a real write, that cannot undo what another thread is placing. Shared memory is left out, since
+// nothing tells which of these pages the guest has ever touched.
 bool ProcessMemory::populate(PageRange range) {
   constexpr uint64_t kReserve = 64 * kMiB;
   if (procfs::available_memory() < kReserve) return false;
   throw_if_gone();
   const auto nodes = join_numa_nodes();
   for (const Run& run : runs_of(numbers_in(range))) {
+    if (is_shared_file_[run.block]) continue;
     const iovec nothing{nullptr, run.part.bytes}, there = remote(run.part);
     ::process_vm_writev(process_.pid(), &nothing, 1, &there, 1, 0);
   }

@@ -7,13 +7,10 @@
 #include "guest/process/dirty_log.h"
 #include "guest/process/numa.h"
 #include "guest/process/process.h"
+#include "guest/process/ram_mappings.h"
 #include "guest/process/soft_dirty.h"
 
 namespace gangway::guest {
-
-// Returns the RAM blocks of a QEMU process, large and small, in the order of their addresses. They
-// are its writable mappings that a child would not inherit. It blocks, and throws Error.
-std::vector<Block> find_ram_blocks(const Process& process);
 
 // Blocks of another process's memory, reached from outside. Their pages are numbered in the order
 // in which the blocks are given. Only start_tracking() does anything inside the process.
@@ -65,6 +62,7 @@ class ProcessMemory final : public Memory {
   void find_unplugged(const Run& run, std::span<const uint8_t> states,
                       std::span<Residence> found) const;
   bool has_merged_pages() const;
+  void read_through_mapping(std::span<const PageNumber> pages, MutableBytes into) const;
   void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
   Doubt why_untrackable() const;
   void throw_if_gone() const;
@@ -78,7 +76,7 @@ class ProcessMemory final : public Memory {
   const File merged_pages_;  // none on a kernel without KSM
   mutable std::atomic<Time> unmerged_at_;
   mutable std::vector<std::atomic<bool>> is_anonymous_;    // and private; for each block
-  mutable std::vector<std::atomic<bool>> is_shared_file_;  // one mapping, from its start
+  mutable std::vector<std::atomic<bool>> is_shared_file_;  // one mapping of a tmpfs, from its start
   std::atomic<bool> is_hugetlb_ = false;
   Unplugged unplugged_;
   mutable std::atomic<std::shared_ptr<const NumaSetting>> numa_;  // null on a host with one node

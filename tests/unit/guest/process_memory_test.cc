@@ -95,6 +95,24 @@ TEST(ProcessMemory, IsSweptWithoutFillingSharedMemory) {
   EXPECT_THAT(is_allocated, testing::Each(0));
 }
 
+TEST(ProcessMemory, FillsNoSharedPageBesideThoseThatAreInUse) {
+  const Block first = map_ram(2), shared = map_ram(8);
+  map_file_over(shared, MAP_SHARED, page_numbered(1));  // only another process has written that
+  ::madvise(pointer_to(shared), shared.bytes, MADV_NOHUGEPAGE);
+  ProcessMemory memory(self(), {first, shared});
+  EXPECT_TRUE(memory.populate({0, 10}));
+  memory.write(std::array<PageNumber, 3>{1, 5, 6}, as_bytes(pages_from(2, 3)));
+  const Buffer copies(10 * kPageSize);
+  std::ranges::fill(copies.span(), 'x');
+  memory.read(numbers_in({0, 10}), copies.span());
+  const auto zeros = [](size_t pages) { return std::string(pages * kPageSize, '\0'); };
+  EXPECT_TRUE(as_text(copies.span()) == zeros(1) + page_numbered(2) + page_numbered(1) + zeros(2) +
+                                            pages_from(3, 2) + zeros(3));
+  std::array<unsigned char, 8> is_allocated{};
+  ASSERT_EQ(::mincore(pointer_to(shared), shared.bytes, is_allocated.data()), 0);
+  EXPECT_THAT(is_allocated, testing::ElementsAre(1, 0, 0, 1, 1, 0, 0, 0));
+}
+
 TEST(ProcessMemory, FindsTheFewChunksThatAreUsedAmongManyHoles) {
   constexpr PageNumber kPages = 8 * kGiB / kPageSize, kFirst = 700, kSecond = kPages - 1;
   for (const bool is_shared : {false, true}) {

@@ -137,10 +137,12 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, const proto::Survey& reque
     forecast = co_await move::PauseForecast::make(local_guest, verifier, full_reads, hurry_from);
   }
   co_await forecast.add_devices(local_guest, request.cap_bits_per_second() / 8.0);
+  co_await forecast.add_disks(local_guest);
   found.set_pause_us(to_microseconds(forecast.shortest));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
   found.set_suggested_pause_us(
       to_microseconds(move::DowntimeBudget::suggest_limit(forecast.shortest)));
+  found.set_has_large_tables(forecast.tables > 0s);
   found.set_reads_all_because(verifier.doubt().value_or(""));
 }
 

@@ -1,11 +1,13 @@
 #include "disks/qcow2_map.h"
 
 #include <endian.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <future>
 
+#include "base/cpu_limiter.h"
 #include "base/error.h"
 
 namespace gangway::disks {
@@ -63,7 +65,7 @@ Qcow2Map::Qcow2Map(const File& file, Path path) : file_(file), path_(std::move(p
   const Header header = read_header();
   Extents metadata;
   fixed_ = read_snapshots(header, metadata);
-  tables_ = read_tables(header, metadata);
+  tables_ = read_tables(clusters_in(header.l1_table(), header));
 }
 
 Buffer Qcow2Map::read(Extent extent) const {
@@ -98,18 +100,21 @@ Extents Qcow2Map::clusters_in(Extent table, const Header& header) const {
   return clusters;
 }
 
-Qcow2Map::Tables Qcow2Map::read_tables(const Header& header, Extents& metadata) const {
-  const Extents places = clusters_in(header.l1_table(), header);
+// A table that has not changed shares its memory with the last look's.
+Qcow2Map::Tables Qcow2Map::read_tables(const Extents& places) const {
   Tables tables;
-  std::vector<std::pair<Extent, Buffer*>> reads;
+  std::vector<Tables::iterator> reads;
   for (size_t i = 0; i < places.size(); ++i) {
-    if (places[i].bytes == 0) continue;
-    metadata.push_back(places[i]);
-    reads.emplace_back(places[i], &tables[i]);
+    if (places[i].bytes > 0) reads.push_back(tables.try_emplace(i).first);
   }
   const size_t readers = std::clamp<size_t>(reads.size() / kTablesPerReader, 1, kMostReaders);
   const auto read_share = [&](size_t first) {
-    for (size_t i = first; i < reads.size(); i += readers) *reads[i].second = read(reads[i].first);
+    for (size_t i = first; i < reads.size(); i += readers) {
+      auto& [index, table] = *reads[i];
+      table = Qcow2Table(read(places[index]));
+      if (const auto old = tables_.find(index); old != tables_.end() && old->second == table)
+        table = old->second;
+    }
   };
   std::vector<std::future<void>> others;
   for (size_t i = 1; i < readers; ++i)
@@ -169,19 +174,24 @@ Extents Qcow2Map::look(const Extents& written, bool is_last) {
   extents.insert(extents.end(),
                  {{0, header.cluster_bytes()}, header.l1_table(), header.refcount_table()});
   if (is_last) add_bitmaps(header, extents);
-  Tables tables = read_tables(header, extents);
+  const Extents places = clusters_in(header.l1_table(), header);
+  std::ranges::copy(places, std::back_inserter(extents));
+  Tables tables = read_tables(places);
 
   const uint64_t step = header.entry_bytes(), entries = header.cluster_bytes() / step;
+  std::pair<uint64_t, Buffer> at_hand{UINT64_MAX, {}};
   for (const Extent& extent : written) {
     for (uint64_t cluster = extent.offset >> header.cluster_bits();
          cluster << header.cluster_bits() < extent.offset + extent.bytes; ++cluster) {
-      if (const auto table = tables.find(cluster / entries); table != tables.end())
-        extents.push_back(header.data_of(number_at(table->second, cluster % entries * step)));
+      const auto table = tables.find(cluster / entries);
+      if (table == tables.end()) continue;
+      if (at_hand.first != table->first) at_hand = {table->first, table->second.entries()};
+      extents.push_back(header.data_of(number_at(at_hand.second, cluster % entries * step)));
     }
   }
-  for (const auto& [index, table] : tables) {
-    const Buffer& old = tables_[index];
-    if (as_text(old.span()) == as_text(table.span())) continue;
+  for (const auto& [index, kept] : tables) {
+    if (tables_[index] == kept) continue;
+    const Buffer old = tables_[index].entries(), table = kept.entries();
     for (size_t at = 0; at < table.size(); at += step) {
       if (!old.empty() && std::memcmp(old.data() + at, table.data() + at, step) == 0) continue;
       extents.push_back(header.data_of(number_at(old, at)));
@@ -213,6 +223,39 @@ bool Qcow2Map::has_free_cluster(Extent extent) const {
     if (count == 0) return true;
   }
   return false;
+}
+
+// It takes the best of a few samples, since a domain is refused for the result.
+Duration Qcow2Map::time_round(const File& file, Path path) {
+  constexpr uint64_t kFewTableBytes = 16 * kMiB, kSampleBytes = 8 * kMiB;
+  constexpr int kMostSamples = 3;
+  constexpr Duration kLongSample = 50ms;
+  const Qcow2Map map(file, std::move(path), NoLook());
+  const Header header = map.read_header();
+  const auto list = [&](Extent table) {
+    Extents clusters = map.clusters_in(table, header);
+    std::erase_if(clusters, [](const Extent& cluster) { return cluster.bytes == 0; });
+    return clusters;
+  };
+  Extents sample = list(header.l1_table());
+  const uint64_t tables = sample.size() * header.cluster_bytes();
+  if (tables <= kFewTableBytes) return {};
+  const uint64_t listed = tables + list(header.refcount_table()).size() * header.cluster_bytes();
+  sample.resize(kSampleBytes / header.cluster_bytes());
+  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);
+  const auto time_best = [&](const auto& work) {
+    Duration best = Duration::max();
+    for (int i = 0; i < kMostSamples && (i == 0 || best < kLongSample); ++i) {
+      const Time began = now();
+      work();
+      best = std::min(best, now() - began);
+    }
+    return to_seconds(best);
+  };
+  const Buffer chunks = map.read({sample.front().offset, kMiB});
+  const double reading = time_best([&] { map.read_tables(sample); }) / kSampleBytes;
+  const double hashing = time_best([&] { hash_chunks(chunks.span()); }) / chunks.size();
+  return from_seconds(reading * (tables + listed) + hashing * listed / usable_cores());
 }
 
 }  // namespace gangway::disks

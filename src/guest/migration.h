@@ -43,6 +43,8 @@ class Departure {
     uint64_t compressed_bytes = 0;
   };
   virtual LargeState estimate_large_state() const { return {}; }
+  // The least that each round of its local disks would take for their qcow2 tables. Likewise.
+  virtual Duration time_round_of_tables() const { return {}; }
 
   // Before begin(), for a local disk that the move copies. It is tracked while the result lives.
   virtual std::shared_ptr<disks::WriteTracker> track_disk(const File&, const Path&) {

@@ -68,10 +68,18 @@ Task<> PauseForecast::add_devices(guest::LocalGuest& guest, double cap_bytes_per
   min_limit = std::max(min_limit, kRestOfPause) + devices;
 }
 
+// A pause has two rounds of the disks.
+Task<> PauseForecast::add_disks(guest::LocalGuest& guest) {
+  tables = co_await blocking().run([&] { return guest.vmm().departure().time_round_of_tables(); });
+  shortest += 2 * tables;
+  min_limit += 2 * tables;
+}
+
 Error PauseForecast::refusal(Duration limit, const guest::Doubt& doubt) const {
   std::string cause = doubt ? ", since all its memory must be read (" + *doubt + ")" : "";
   if (device_bytes > 0)
     cause += fmt::format(", with {} of its displays' pixels", format_bytes(device_bytes));
+  if (tables > 0s) cause += ", with the tables of its large qcow2 image";
   return {
       Error::kFailed,
       "its pause would take at least {}{}, too long for a limit of {}; --max-pause {}ms would do",

@@ -15,6 +15,7 @@ struct PauseForecast {
                                   FullReads& full_reads, Time hurry_from = Time::max());
   // Adds the time for a device state that is unusually large. A cap of 0 is unknown.
   Task<> add_devices(guest::LocalGuest& guest, double cap_bytes_per_second);
+  Task<> add_disks(guest::LocalGuest& guest);  // for large tables in its local qcow2 images
   Error refusal(Duration limit, const guest::Doubt& doubt) const;  // for one below `min_limit`
 
   Duration time_to_read(size_t pages) const {
@@ -26,6 +27,7 @@ struct PauseForecast {
   double read_bytes_per_second = INFINITY;
   uint64_t device_bytes = 0;  // of such a state
   Duration devices{};
+  Duration tables{};  // in one round of its disks
   Duration shortest = kFastestHandover;
   Duration min_limit = kFastestHandover;  // under a lower limit, no move is worth beginning
 };

@@ -232,6 +232,7 @@ Task<> SourceMove::refuse_if_unmovable() {
 Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
   auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, host_.full_reads);
   co_await forecast.add_devices(*guest_, 0);  // the plan has counted the time at the cap
+  co_await forecast.add_disks(*guest_);
   opened_->budget.expect_devices(forecast.devices);
   if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
   stats_.set_suggested_pause_us(to_microseconds(DowntimeBudget::suggest_limit(forecast.shortest)));

@@ -7,6 +7,7 @@ namespace {
 
 // No throttle would shorten a round with fewer bytes. It waits for a sync, or for a busy host.
 constexpr uint64_t kFewBytes = kMiB;
+constexpr uint64_t kManyTableBytes = 16 * kMiB;
 constexpr Duration kWaitForHosts = 10s, kMaxWaitForHosts = 40s;
 
 // A busy disk answers some syncs at once, and others in a third of a second.
@@ -41,8 +42,10 @@ void DiskRoundPolicy::after_round(const Round& round) {
   }
   if (round.written_bytes <= kFewBytes) {
     waited_for_hosts_ += round.took;
-    if (waited_for_hosts_ > kMaxWaitForHosts) give_up(round, "the hosts' disks are slow");
-    return;
+    if (waited_for_hosts_ <= kMaxWaitForHosts) return;
+    if (round.read_bytes < kManyTableBytes) return give_up(round, "the hosts' disks are slow");
+    return give_up(
+        round, fmt::format("each must read {} of qcow2 tables", format_bytes(round.read_bytes)));
   }
   ++stalled_rounds_;
   stalled_for_ += round.took;

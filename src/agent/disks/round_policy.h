@@ -14,7 +14,8 @@ class DiskRoundPolicy {
   struct Round {
     Time began;
     Duration took;
-    uint64_t written_bytes;  // by the guest, since the round before
+    uint64_t written_bytes;   // by the guest, since the round before
+    uint64_t read_bytes = 0;  // those, and the metadata of qcow2 images
   };
   void after_round(const Round& round);
   move::LeavingDisks::Advice advise(Time now) const;

@@ -74,7 +74,8 @@ Task<DiskRoundPolicy::Round> RunningDisks::send_round(bool is_last) {
     if (!is_last && phase_ >= Phase::kLastRound) co_return;
     const bool is_urgent = is_last || (policy_ && changes.written_bytes <= kMaxBytesInUrgentRound);
     const Priority priority = is_urgent ? Priority::kUrgent : Priority::kNormal;
-    co_await disk.copy->send(std::exchange(disk.due, {}), priority);
+    const OutgoingCopy::Sent sent = co_await disk.copy->send(std::exchange(disk.due, {}), priority);
+    round.read_bytes += sent.read_bytes;
     // The pause will wait for a sync, so a round that is to allow it must do so too.
     const bool must_sync = policy_ && phase_ == Phase::kRunning;
     if (is_last || phase_ < Phase::kLastRound) co_await disk.copy->seal(priority, must_sync);

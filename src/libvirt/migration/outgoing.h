@@ -15,6 +15,7 @@
 #include "libvirt/qemu/domain_memory.h"
 #include "libvirt/qemu/records.h"
 #include "libvirt/qemu/throttle.h"
+#include "libvirt/storage/table_rounds.h"
 #include "libvirt/storage/tracked_disk.h"
 
 namespace gangway::libvirt {
@@ -31,6 +32,7 @@ class Outgoing final : public guest::Departure {
            DomainMemory& with_annex, const Path& directory, const ImageLinks& images);
 
   LargeState estimate_large_state() const override;
+  Duration time_round_of_tables() const override { return libvirt::time_round_of_tables(name_); }
   void replace_xml(const std::string& source, const std::string& destination) override {
     managers_xml_ = {source, destination};
   }

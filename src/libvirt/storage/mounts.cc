@@ -3,6 +3,7 @@
 #include <sys/sysmacros.h>
 
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 #include "base/guarded_file.h"
@@ -76,6 +77,24 @@ std::optional<FileId> Mounts::file_id_in_time(const Path& path, dev_t other) con
   lock.lock();
   overdue.lookups[device] = lookup;
   return std::nullopt;
+}
+
+bool Mounts::may_hang(const Path& path) const {
+  constexpr int kMostLinks = 8;
+  Path at, rest = path;
+  for (int links = 0; !rest.empty();) {
+    const Path above = std::exchange(at, (at / *rest.begin()).lexically_normal());
+    rest = std::accumulate(std::next(rest.begin()), rest.end(), Path(), std::divides());
+    if (const auto mount = mounts_.find(at); mount != mounts_.end() && mount->second.may_hang)
+      return true;
+    std::error_code is_no_link;
+    const Path target = std::filesystem::read_symlink(at, is_no_link);
+    if (is_no_link) continue;
+    if (++links > kMostLinks) return true;
+    at = above;
+    rest = rest.empty() ? target : target / rest;
+  }
+  return false;
 }
 
 }  // namespace gangway::libvirt

@@ -13,6 +13,8 @@ class Mounts {
 
   // The innermost mount point in the path as it is written, but for the root. Empty if it has none.
   Path point_above(const Path& path) const;
+  // Whether the path leads through a network mount. It touches none, and follows links.
+  bool may_hang(const Path& path) const;
 
   // As file_id(), for a file that is to be compared with one on the device `other`. It waits only a
   // moment for a network mount of another device: if that hangs, it has not given that other file.

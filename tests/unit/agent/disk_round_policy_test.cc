@@ -48,6 +48,14 @@ TEST(DiskRoundPolicy, SaysWhyItGivesUp) {
   EXPECT_TRUE(converge(0, 150ms).advice.fits);
 }
 
+TEST(DiskRoundPolicy, BlamesLargeTablesAndNotTheHostsDisks) {
+  DiskRoundPolicy policy(300ms, 1);
+  Time at;
+  for (; at < Time() + 1min; at += 1s) policy.after_round({at, 1s, 0, 160 * kMiB});
+  ASSERT_TRUE(policy.advise(at).why_never);
+  EXPECT_THAT(policy.advise(at).why_never->what(), HasSubstr("168 MB of qcow2 tables"));
+}
+
 TEST(DiskRoundPolicy, AGuestThatWritesInBurstsIsPausedInTheEnd) {
   DiskRoundPolicy policy(300ms, 1);
   Time at;

@@ -55,7 +55,7 @@ layer(transfer gangway_dedup)
 layer(move gangway_transfer gangway_guest)
 layer(agent gangway_move gangway_nova)
 layer(placement gangway_base)
-layer(control gangway_ledger_server gangway_placement gangway_nova gangway_page)
+layer(control gangway_ledger_server gangway_placement gangway_nova gangway_page gangway_disks)
 # Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
 target_compile_options(gangway_placement PRIVATE -Wno-deprecated-declarations)
 target_compile_options(gangway_control PRIVATE -Wno-deprecated-declarations)

@@ -9,6 +9,7 @@
 #include "base/guarded_file.h"
 #include "disks/custody.h"
 #include "disks/old_copies.h"
+#include "disks/space.h"
 
 namespace gangway::disks {
 namespace {
@@ -40,16 +41,55 @@ bool make_private(const File& found) {
   return ::chown(open.c_str(), ::geteuid(), ::getegid()) == 0 && ::chmod(open.c_str(), 0600) == 0;
 }
 
+std::string name_for(std::string_view key, const Path& path) {
+  return fmt::format("{}-{}{}", key, shortened(path.filename()), kHint);
+}
+
+// It empties each first, since a file that is still open for reading would keep its room. `kept` is
+// on the file system, and may be a hint.
+std::vector<Path> remove_idle_hints(const Directories& directories, const File& kept,
+                                    uint64_t until_room) {
+  struct stat own{};
+  if (::fstat(kept.descriptor(), &own) != 0) throw system_error("looking for unused copies");
+  std::vector<Path> removed;
+  for (const Place& hint : directories.own_files(kHint)) {
+    const File found = find_regular_file(hint);
+    if (!found || !can_be_reused(found, hint, own.st_dev)) continue;
+    const Image idle(found, hint.path, O_RDWR);
+    if (idle.status().st_ino == own.st_ino) continue;
+    hint.remove();
+    removed.push_back(hint.path);
+    if (idle.status().st_nlink == 0 && ::ftruncate(idle.file().descriptor(), 0) != 0)
+      throw system_error("emptying " + hint.path.string());
+    if (has_room(kept, until_room)) break;
+  }
+  return removed;
+}
+
 }  // namespace
 
-std::string hint_name(std::string_view gang, const proto::GuestDefinition& guest, int file) {
+std::string hint_key(std::string_view gang, const proto::GuestDefinition& guest, int file) {
   const proto::LibvirtDomain::LocalFile& local = guest.libvirt().local_files(file);
   const std::string key = fmt::format("{}{}{}{}{}", local.path(), '\0',
                                       local.is_written() ? guest.libvirt().uuid() : "", '\0',
                                       guest.isolated() ? "tenant " + guest.tenant() : "");
-  return fmt::format("{}{:016x}-{}{}", start_of_hints(gang),
-                     load<uint64_t>(page::sha256(as_bytes(key)).bytes.data()),
-                     shortened(Path(local.path()).filename()), kHint);
+  return fmt::format("{}{:016x}", start_of_hints(gang),
+                     load<uint64_t>(page::sha256(as_bytes(key)).bytes.data()));
+}
+
+std::string hint_name(std::string_view gang, const proto::GuestDefinition& guest, int file) {
+  return name_for(hint_key(gang, guest, file), guest.libvirt().local_files(file).path());
+}
+
+// Another host may have chosen the key.
+bool has_hint(const Directories& directories, const Path& path, std::string_view key) {
+  if (!key.starts_with(kOwnPrefix) || key.find_first_of(std::string_view("/\0", 2)) != key.npos)
+    return false;
+  for (Path below = path; directories.contain(below); below = below.parent_path()) {
+    const std::optional<Place> found = directories.find(below);
+    if (found && found->beside(name_for(key, path)).status()) return true;
+  }
+  return false;
 }
 
 bool is_hint_of(const Path& hint, std::string_view gang) {
@@ -91,20 +131,16 @@ uint64_t bytes_in_hints(const Directories& directories, const File& file) {
   return bytes;
 }
 
-// It empties each first, since a file that is still open for reading would keep its room.
 void free_room(const Directories& directories, const Image& own_hint, uint64_t bytes) {
-  if (has_room(own_hint.file(), bytes)) return;
-  const struct stat own = own_hint.status();
-  for (const Place& hint : directories.own_files(kHint)) {
-    const File found = find_regular_file(hint);
-    if (!found || !can_be_reused(found, hint, own.st_dev)) continue;
-    const Image idle(found, hint.path, O_RDWR);
-    if (idle.status().st_ino == own.st_ino) continue;
-    hint.remove();
-    if (idle.status().st_nlink == 0 && ::ftruncate(idle.file().descriptor(), 0) != 0)
-      throw system_error("emptying " + hint.path.string());
-    if (has_room(own_hint.file(), bytes)) return;
-  }
+  if (!has_room(own_hint.file(), bytes)) remove_idle_hints(directories, own_hint.file(), bytes);
+}
+
+// A staging may fill it up to the reserve, and must not be erased for a guest's next write.
+std::vector<Path> free_nearly_full(const Directories& directories, const Path& near) {
+  const File directory = File::open(directories.on_host(near), O_RDONLY | O_DIRECTORY);
+  const Space space = space_around(directory, near);
+  if (space.free >= space.reserve / 2) return {};
+  return remove_idle_hints(directories, directory, 0);
 }
 
 void take_back_as_hint(const Place& place, const struct stat& placed, const std::string& name) {

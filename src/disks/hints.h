@@ -13,6 +13,9 @@ constexpr std::string_view kHint = ".hint";
 
 // Only that domain finds the hint of a written disk, and no other tenant that of an isolated one.
 std::string hint_name(std::string_view gang, const proto::GuestDefinition& guest, int file);
+// The part of that name that tells it from others. It has no spaces.
+std::string hint_key(std::string_view gang, const proto::GuestDefinition& guest, int file);
+bool has_hint(const Directories& directories, const Path& path, std::string_view key);
 bool is_hint_of(const Path& hint, std::string_view gang);
 
 // What shows that a path still leads to the same file, and that nobody has written to that.
@@ -33,6 +36,10 @@ Hint open_hint(const Directories& directories, const Path& path, const std::stri
 // The second removes others that nobody writes, until there is room for those bytes.
 uint64_t bytes_in_hints(const Directories& directories, const File& file);
 void free_room(const Directories& directories, const Image& own_hint, uint64_t bytes);
+// They give way to guests too. This removes those that nobody writes from a file system that has
+// lost half of its reserve, until it has it all. `near` is any directory of it. Returns their
+// paths.
+std::vector<Path> free_nearly_full(const Directories& directories, const Path& near);
 
 // A returning disk's own old copies give way too, if only that makes room for the `lacking` bytes
 // beside those `promised` to others. The one that went to `sender` replaces `own_hint`, and the

@@ -16,6 +16,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -105,6 +106,8 @@ struct Problem {
     // What its local files put on the core. Others may have the same read-only ones.
     double written_file_bytes = 0;
     std::map<int, double> read_file_bytes;  // by a number for each path
+    double staged_file_bytes = 0;           // of the written ones, in `staged_rack`
+    std::set<int> staged_files;             // likewise
     double disk_bytes = 0;                  // that the written ones take on its source's disk
     int64_t rank = 0;                       // if room is short, lower ones stay behind
     int namesakes = kNoGroup;               // a host can have only one domain of each name

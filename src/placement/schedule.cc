@@ -206,11 +206,12 @@ class Scheduler {
   double file_bytes(const Move& move, int scope,
                     absl::flat_hash_set<std::pair<int, int>>& arrived) const {
     const bool is_staged = guest(move).staged_rack == destination(move);
-    double bytes = guest(move).written_file_bytes;
+    double bytes = guest(move).written_file_bytes - (is_staged ? guest(move).staged_file_bytes : 0);
     for (const auto& [file, size] : guest(move).read_file_bytes) {
-      if (arrived.emplace(scope, file).second) bytes += size;
+      const bool is_there = is_staged && guest(move).staged_files.contains(file);
+      if (arrived.emplace(scope, file).second && !is_there) bytes += size;
     }
-    return is_staged ? 0 : bytes;
+    return bytes;
   }
 
   void estimate() {

@@ -1,10 +1,11 @@
 """Copies that a host has of a local disk, from a staging or an earlier stay, need not cross again."""
 
+import json
 import os
 
 import pytest
 from harness import needs_root, wait_for
-from local_files import DESTINATION, MIB, SOURCE, WRITTEN, LocalFleet
+from local_files import DESTINATION, MIB, SOURCE, WRITTEN, LocalFleet, drive
 from running_disks import RunningFleet
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -49,6 +50,33 @@ def test_a_cancelled_staging_leaves_no_file(lab):
     lab.gangway("drains", "cancel", staging["id"])
     wait_for(lambda: not fleet.names(DESTINATION))
     assert fleet.assert_whole_on_one_host() == SOURCE
+
+
+def planned_bytes(fleet):
+    plan = json.loads(fleet.drain("r01", "--dry-run", "--json"))
+    return int(plan["core_bytes"])
+
+
+def test_a_staged_disk_gives_way_on_a_full_disk_and_a_plan_counts_what_is_not_staged(lab):
+    fleet, size = LocalFleet(lab), 64 * MIB
+    for name in "first", "second":
+        fleet.raw(name, size, [(0, size)])
+    domain = fleet.start(SOURCE, "db", devices=drive("first"))
+    fleet.wait_until_listed({"db": SOURCE})
+    lab.stage("r01")
+    one_disk = 0.4 * size  # a plan takes a file to compress to 45%
+    wait_for(lambda: planned_bytes(fleet) < one_disk)
+    domain.attachDevice(drive("second", "vdb"))
+    wait_for(lambda: one_disk < planned_bytes(fleet) < 2 * one_disk)
+
+    assert fleet.hidden(DESTINATION, "first.hint")
+    disk, growth = os.statvfs(fleet.images(DESTINATION)), fleet.images(DESTINATION) / "growth"
+    with open(growth, "wb") as file:  # a third of the reserve is left
+        os.posix_fallocate(file.fileno(), 0, (disk.f_bavail - disk.f_blocks // 60) * disk.f_frsize)
+    wait_for(lambda: not fleet.hidden(DESTINATION))
+    growth.unlink()
+    fleet.sync()
+    wait_for(lambda: planned_bytes(fleet) > 2 * one_disk)
 
 
 def test_a_return_sends_what_differs_from_the_old_copy_and_leaves_that_alone(lab):

@@ -68,7 +68,7 @@ Task<FileOpened> ArrivingFiles::open(proto::OpenFile request) {
   opened.set_next(co_await choose(request.identity()));
   if (is_staging() &&
       (opened.next() == FileOpened::COMPARE ||
-       host_.staged[record_.move().gang()].contains(version_of_file(request.facts())))) {
+       parts_.staged[record_.move().gang()].contains(version_of_file(request.facts())))) {
     opened.set_next(FileOpened::NOTHING);
   }
   if (opened.next() == FileOpened::COMPARE) to_compare_.push_back(index_);
@@ -213,6 +213,7 @@ Task<> ArrivingFiles::make_copy(const proto::FileFacts& facts) {
   const auto error = co_await try_await(parts_.on_disk(make));
   promised_bytes_[index_] = missing;
   is_making_copy_ = false;
+  parts_.note_new_hints();
   host_.changed.notify();
   if (error) throw refusal(error->what());
   copy_ = std::make_shared<IncomingCopy>(parts_, source_, index_, std::move(*start));
@@ -247,7 +248,7 @@ Task<proto::Done> ArrivingFiles::seal(proto::SealCopy request) {
   co_await copy->seal(request);
   if (!is_staging()) co_return proto::Done();
   if (!domain_.local_files(index_).is_written())
-    host_.staged[record_.move().gang()].insert(version_of_file(copy->copy().facts()));
+    parts_.staged[record_.move().gang()].insert(version_of_file(copy->copy().facts()));
   copy_.reset();
   finish_file();
   co_return proto::Done();

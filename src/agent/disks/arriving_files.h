@@ -15,8 +15,6 @@ struct Arrivals {
   dedup::Service& dedup;
   std::map<uint64_t, std::weak_ptr<ArrivingFiles>> by_move{};
   std::map<std::string, std::shared_ptr<RackChunks>> by_gang{};
-  // By gang: the read-only files that it has staged, which other domains need not stage again.
-  std::map<std::string, std::set<std::string>> staged{};
   CondVar changed{};  // a path has become free, or a copy has been made
 };
 

@@ -123,7 +123,7 @@ Task<proto::Done> LocalDisks::begin(proto::BeginFiles request, net::ConnectionPt
   FileSource described = co_await describe(source, record.move().gang(), record.definition());
   described.is_staging = request.has_staging();
 
-  std::erase_if(arrivals_.staged,
+  std::erase_if(parts_.staged,
                 [&](const auto& each) { return !parts_.host.member.is_staging(each.first); });
   std::erase_if(arrivals_.by_move, [](const auto& each) { return each.second.expired(); });
   if (!source->is_open() || arrivals_.by_move.contains(move))

@@ -73,7 +73,9 @@ class DiskParts {
     has_new_hints = true;
     host.member.changed().notify();
   }
-  bool has_new_hints = false;  // that no open copy has made, since they were last looked for
+  bool has_new_hints = false;  // since they were last looked for
+  // By gang: the read-only files that it has staged, which other domains need not stage again.
+  std::map<std::string, std::set<std::string>> staged;
 
   move::Host& host;
   Libvirt libvirt;

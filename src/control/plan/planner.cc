@@ -249,9 +249,14 @@ class Planner {
       mover.content = std::make_shared<Content>(std::move(raw));
     }
     for (const auto& file : definition.libvirt().local_files()) {
-      (file.is_written() ? mover.written_file_bytes
-                         : mover.read_file_bytes[files_.add(file.path())]) +=
-          core_bytes_of(file, drain_.gang());
+      const double bytes = core_bytes_of(file, drain_.gang());
+      const int number = files_.add(file.path());
+      (file.is_written() ? mover.written_file_bytes : mover.read_file_bytes[number]) += bytes;
+      // An earlier attempt has left what it has sent.
+      if (!waiting.returns_to.empty() || survey_.is_file_staged(waiting.guest, file.path())) {
+        mover.staged_file_bytes += file.is_written() ? bytes : 0;
+        mover.staged_files.insert(number);
+      }
       if (file.is_written()) mover.disk_bytes += file.allocated_bytes();
     }
     mover.rank = cluster_.rank(definition, drain_);

@@ -130,6 +130,7 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, d
 
   TaskGroup questions;
   questions.start(find_staged(drain, guests));
+  questions.start(find_staged_files(cluster_, drain, guests, kTimeout, staged_files_));
   questions.start(measure_limited_writers(drain, guests));
   if (std::ranges::any_of(guests, [&](auto& guest) { return knows(guest); }))
     questions.start(find_held(drain));
@@ -342,9 +343,11 @@ std::string Survey::why_pause_cannot_fit(const std::string& guest, Duration limi
   const proto::GuestSurvey& pause = value_at(pauses_, guest);
   if (std::cmp_less_equal(pause.min_pause_us(), to_microseconds(limit))) return "";
   return fmt::format(
-      "its pause of about {} ms needs a limit of at least {} ms, and its limit is {}; "
+      "its pause of about {} ms{} needs a limit of at least {} ms, and its limit is {}; "
       "--max-pause {}ms would do, for the drain or for its group",
-      (pause.pause_us() + 999) / 1000, (pause.min_pause_us() + 999) / 1000, format_duration(limit),
+      (pause.pause_us() + 999) / 1000,
+      pause.has_large_tables() ? ", with the tables of its large qcow2 image," : "",
+      (pause.min_pause_us() + 999) / 1000, format_duration(limit),
       pause.suggested_pause_us() / 1000);
 }
 

@@ -2,6 +2,7 @@
 
 #include "control/plan/host_checks.h"
 #include "control/plan/shortlist.h"
+#include "control/plan/staged_files.h"
 #include "placement/sampling.h"
 
 namespace gangway::control {
@@ -50,6 +51,10 @@ class Survey {
   double staged_bytes(const std::string& guest, const std::string& rack) const {
     return value_at(staged_bytes_, std::pair(guest, rack));
   }
+  // Whether the host that the guest is staged on has said that it has a copy of that local file.
+  bool is_file_staged(const std::string& guest, const std::string& path) const {
+    return value_at(staged_files_, guest).contains(path);
+  }
   std::optional<double> free_cores(const proto::HostRecord* host) const;  // if it has been told
   void note_arrival(const std::string& guest, const std::string& rack);
 
@@ -77,6 +82,7 @@ class Survey {
   absl::flat_hash_map<uint64_t, double> free_cores_;  // by HostRecord.processors
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
   absl::flat_hash_map<std::pair<std::string, std::string>, double> staged_bytes_;
+  StagedFiles staged_files_;
 };
 
 }  // namespace gangway::control

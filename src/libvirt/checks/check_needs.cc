@@ -8,7 +8,9 @@
 #include "libvirt/checks/local_files.h"
 #include "libvirt/checks/local_room.h"
 #include "libvirt/checks/needs.h"
+#include "libvirt/checks/open_folders.h"
 #include "libvirt/checks/own_bases.h"
+#include "libvirt/checks/staged_files.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/mounts.h"
 
@@ -30,6 +32,8 @@ std::string why_unmet(virConnectPtr connection, Needs& host, const std::string& 
   words >> kind;
   if (kind == "carried") return why_not_carried(connection, need, directories, allowed);
   if (kind == "room") return tell_room(CarriedFile(need), directories);
+  if (kind == "enter") return why_cannot_enter(connection, need, directories);
+  if (kind == "staged") return why_not_staged(need, directories);
   if (kind == "replace" && std::getline((words >> first).ignore(), path, '\0')) {
     const bool is_spare =
         is_idle_base(path, mark_of(first), directories) && !may_be_in_use(connection, path);

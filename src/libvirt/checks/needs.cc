@@ -172,6 +172,8 @@ std::string Needs::place_of(const std::string& need) {
   if (std::string use, bytes, version;
       (kind == "carried" || kind == "room") && words >> use >> bytes >> version)
     return Path(rest(words)).parent_path();
+  if (std::string first, second; (kind == "enter" || kind == "staged") && words >> first >> second)
+    return kind == "enter" ? Path(rest(words)) : Path(rest(words)).parent_path();
   const bool is_of_content =
       Set{"content", "optional", "original", "duplicate", "whole"}.contains(kind);
   if (is_of_content ||

@@ -18,9 +18,9 @@
 //   active UUID        that domain has a QEMU there
 //
 // So is each access of access.h, and each need of foresight.h, next_boot.h, keys.h, ceph.h,
-// pins.h, qemu_devices.h, same_servers.h, labelled_files.h, variables_links.h and local_files.h.
-// Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
-// block, and are for the work of a Connection's call.
+// pins.h, qemu_devices.h, same_servers.h, labelled_files.h, variables_links.h, local_files.h and
+// open_folders.h. Storage is named by its directory, so a fleet's domains have few distinct needs.
+// The calls block, and are for the work of a Connection's call.
 #pragma once
 
 #include <pugixml.hpp>

@@ -8,6 +8,7 @@
 #include "libvirt/checks/local_files.h"
 #include "libvirt/checks/needs.h"
 #include "libvirt/checks/next_boot.h"
+#include "libvirt/checks/open_folders.h"
 #include "libvirt/checks/qemu_devices.h"
 #include "libvirt/checks/variables_links.h"
 #include "libvirt/connection/status.h"
@@ -204,6 +205,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     offer_local_files(connection, is_shut_off ? pugi::xml_node() : live.first_child(),
                       found.saved.persistent() ? next.first_child() : pugi::xml_node(), directories,
                       own_host, described);
+    add_folder_needs(connection, is_shut_off ? next.first_child() : live.first_child(), described);
   } catch (const Error& error) {
     // A pool that has been stopped, say, must not keep the domain from being listed.
     if (virConnectIsAlive(connection) != 1 || (is_shut_off && error.kind() == Error::kUnknown))

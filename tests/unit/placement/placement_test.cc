@@ -458,6 +458,11 @@ TEST_F(PlacementTest, LocalFilesCountAndABaseOnlyOnceAndStagedOnesNotAtAll) {
   EXPECT_NEAR(solve().bytes_out[source] - before, 13e9, 0.3e9);
   EXPECT_GT(solve().seconds, 130);
   for (Problem::Mover& mover : problem_.movers) mover.staged_rack = destination;
+  EXPECT_NEAR(solve().bytes_out[source] - before, 13e9, 0.3e9) << "only their pages are staged";
+  for (Problem::Mover& mover : problem_.movers) {
+    mover.staged_file_bytes = 1e9;
+    mover.staged_files = {7};
+  }
   EXPECT_LT(solve().bytes_out[source], 1e9);
   // Its source must still read a staged disk.
   EXPECT_LT(solve().seconds, 30);

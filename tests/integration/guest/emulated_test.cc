@@ -168,6 +168,9 @@ TEST_F(Emulated, TrackingMissesUntrackedWrites) {
   if (probe_tracking()) GTEST_SKIP() << *probe_tracking();
   define({{"writes", {{"untracked", 1}}}});
   auto guest = start_copy(Start::kBoot);
+  // A hole has no protection, so the first read of its page would count as a write.
+  Memory& memory = guest->memory();
+  memory.write(numbers_in({0, PageNumber(memory.pages())}), as_bytes(content_of(memory)));
   const auto [changed, reported] = changed_and_reported(*guest);
   EXPECT_FALSE(changed.empty());
   EXPECT_TRUE(reported.empty());

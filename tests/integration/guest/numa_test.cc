@@ -95,9 +95,11 @@ TEST_F(TwoNodes, MemoryLandsByTheGuestsPolicy) {
   EXPECT_THAT(fill(), Each(1));
 }
 
-TEST_F(TwoNodes, SharedMemoryThatIsReadLandsThereToo) {
+TEST_F(TwoNodes, SharedMemoryLandsThereTooAndNotByARead) {
   start([&] { pin(cores_of(1)); }, MAP_SHARED);
   memory_->read(numbers_in({0, kPages}), Buffer(kPages * kPageSize).span());
+  EXPECT_THAT(nodes(), Each(testing::Lt(0)));
+  memory_->write(numbers_in({0, kPages}), as_bytes(pages_from(1, kPages)));
   EXPECT_THAT(nodes(), Each(1));
 }
 

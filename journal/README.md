@@ -111,6 +111,7 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [vault-care](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts | stands |
 | [verdicts](verdicts.md) | A domain's record lasts for one move, and its verdict for both ends | stands |
 | [upgrade](upgrade.md) | The upgrade from protocols 5 and 6 | stands |
+| [one-fault-of-a-member](one-fault-of-a-member.md) | No fault of one member may do more harm than switching it off | stands |
 | [store-removal](store-removal.md) | Removing a control host | stands |
 | [store-revocation](store-revocation.md) | Cutting a revoked member off | stands |
 | [store-trust](store-trust.md) | Making etcd follow the TLS files | stands |

@@ -302,6 +302,8 @@ A decision "stands" unless a later entry has changed it. [What was overturned](#
 | [check-of-silence-and-the-data-path](check-of-silence-and-the-data-path.md) | An independent check of the workers, the trailing sweeps and the wait for silence |
 | [check-of-running-disks](check-of-running-disks.md) | An independent check of running guests' disks, their hints and shared chunks |
 | [check-of-0.3.0](check-of-0.3.0.md) | The last records of release 0.3.0, with local disks, and the campaigns that ran |
+| [campaigns](campaigns.md) | A sample of the campaigns on the new data path, scheduler and local disks, and what did not run |
+| [record-before-the-last-fixes](record-before-the-last-fixes.md) | Which promises held in a record of `afc02fca`, and why one stall came from the disk |
 | [check-of-disks-path-and-record](check-of-disks-path-and-record.md) | Three independent checks before the release, and the leads that are left |
 | [runs-of-ci](runs-of-ci.md) | Each full run of CI, with the causes of its failures |
 | [check-of-novas-disks](check-of-novas-disks.md) | An independent check of how Nova treats the local disks that Gangway moves |

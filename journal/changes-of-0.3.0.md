@@ -86,3 +86,6 @@
 - `vm settle --accept-old-disks` gives a transient domain to an end that has a hidden whole copy.
 - A host refuses an unshelving or a cold migration while it has disks of that instance from an earlier migration.
 - The repair also follows an aborted preparation, and revokes the console tokens of a moved instance.
+- A finished `vm move` no longer says that a healthy host has not answered while its guest moves again.
+- A disk that is resized as its move begins is reported as resized, and not as an unknown QEMU.
+- After a restore or an upgrade, no domain that runs is said to have gone down, and an open drain still names those that did. A reinstalled host can register. A dead host's domain stays listed if you undefine a copy of it elsewhere.

@@ -12,6 +12,8 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `91050ccc` | 3,423 | 2 | 23 |
 | `402616d3` | 3,430 | 0 | 21 |
 | `81d32aa7` | 3,430 | 0 | 22 |
+| `afc02fca`, on the machine that gates `main` | 3,428 | 2 | 24 |
+| `05d4099b` | 3,469 | 0, but clang-tidy objected to one line | 23 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|
@@ -22,6 +24,8 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `test_each_open_defect_names_the_promises…` | Two new scripts named no promise | no | Each names the nearest one |
 | `Simulator.Domains.Unreadable`, seed 53 | A drain's own record was unreadable, so its racks dropped their pages. The audit took that for a drain without a fault | no, but each change draws other seeds | That drain may resend, and must count it |
 | `Simulator.Administrators`, seed 79 | An owner started a domain on a host that had been called safe. The audit allowed that, but not the autostart that Gangway later made up for | the same | It judges that start by what the host had before it |
+| `resends/isolating_a_staged_domain…` | It took for granted that the larger of two domains moves first | yes | A hook holds the second until the first has moved |
+| `test_an_event_tells…[destroy]` | [A bug of the product](bugs/destroy-during-a-look-gives-no-event.md), in a window of a few milliseconds | yes | Fixed, with a test that forces it |
 
 ## Disturbed runs
 

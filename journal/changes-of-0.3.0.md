@@ -81,7 +81,7 @@
 - `vm list` calls a domain `stopped` if it stops while its source still checks its local disks.
 - One call checks the flushes of all disks in the pause, so a domain with 150 disks meets the default limit.
 - The dry run and the doctor add up the local files that a host would get, and see two files for one path.
-- A returning disk takes the room of its own `.old` copy if there is no other. That copy is then no last resort during that move.
+- A returning disk takes the room of its own `.old` copy if there is no other, unless a program has it open. That copy is then no last resort during that move.
 - A backing file that was a domain's own disk, or that a move has brought for it, becomes an `.old` file when that domain's disk arrives at its path. Gangway notes that in the extended attribute `trusted.gangway.base-of`.
 - `vm settle --accept-old-disks` gives a transient domain to an end that has a hidden whole copy.
 - A host refuses an unshelving or a cold migration while it has disks of that instance from an earlier migration.
@@ -89,3 +89,8 @@
 - A finished `vm move` no longer says that a healthy host has not answered while its guest moves again.
 - A disk that is resized as its move begins is reported as resized, and not as an unknown QEMU.
 - After a restore or an upgrade, no domain that runs is said to have gone down, and an open drain still names those that did. A reinstalled host can register. A dead host's domain stays listed if you undefine a copy of it elsewhere.
+- A host refuses a domain with local files if QEMU's user could not enter their folders there. Gangway copies no ACL, so make such a folder yourself. Nova's instances are not checked.
+- A host erases staged disks when their file system has less than 2.5% free, or 5 GiB on a large one.
+- A plan counts the local files that the staged host lacks.
+- A move fills no untouched page of shared memory, also between pages that are in use.
+- The dry run and the drain refuse a domain whose qcow2 tables would not fit into its pause, and name a limit.

@@ -71,6 +71,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A guest gets another disk (`disks`)
 
 - [A backing chain ends too early, or goes on below a raw file](backing-chain-is-misread.md)
+- [A backing file is replaced although another's overlay reaches it through a second layer](base-is-replaced-under-a-distant-overlay.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A bind mount hides that a disk is another domain's backing file](bind-mount-hides-a-backing-file.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
@@ -99,6 +100,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A private folder is open to all at the destination](private-folder-is-open-at-the-destination.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
+- [A returning disk overwrites its old copy while another program reads it](old-copy-is-overwritten-under-its-reader.md)
 - [A rightly named disk keeps its old backing chain](named-disk-keeps-its-old-backing-chain.md)
 - [A running guest resumes on a copy that another program has changed](copy-that-is-changed-at-its-destination.md)
 - [A settled domain reads another base image](settled-domain-reads-another-base-image.md)
@@ -129,6 +131,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
+- **Open:** [A host that died before its upgrade autostarts a second copy](host-that-missed-the-upgrade-autostarts-a-second-copy.md)
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
 - **Open:** [A host without its daemon autostarts a second copy of a domain that writes to no disk](domain-without-disks-is-autostarted-twice.md)
 - Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
@@ -141,12 +144,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A dead host that returns autostarts the domains that were started elsewhere](returning-host-autostarts-a-second-copy.md)
 - [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
 - [A disputed backup starts a second copy of a settled domain](disputed-backup-starts-a-settled-domain.md)
+- [A domain autostarts although the coordinator has said that another host runs it](refusal-is-lost-while-a-silent-host-is-awaited.md)
 - [A domain is returned to its source, although a third host has it](returned-domain-is-defined-twice.md)
 - [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
 - [A domain that is migrated on just after it has arrived runs twice](arrived-domain-that-is-migrated-on-runs-twice.md)
 - [A domain that leaves after its daemon has died in a hold is started again](stop-after-a-hold-is-not-noted.md)
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
+- [A domain that stopped on its host, and then ran on another, autostarts on its old disks](stopped-domain-autostarts-after-it-ran-elsewhere.md)
 - [A guest runs without its lease after a cancelled pause](late-pause-drops-the-lease.md)
 - [A guest that is stopped in a backup is started beside its copy on a host that the backup lacks](stopped-guest-of-a-backup-is-started-twice.md)
 - [A hook that libvirtd has never loaded lets a moved domain start twice](unloaded-hook-lets-a-domain-start-twice.md)
@@ -154,6 +159,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that is lost as it ends an award later starts a second copy](settled-host-that-returns-autostarts-a-second-copy.md)
 - [A host that is lost as it takes a domain up keeps a definition that can start a second copy](host-without-a-note-keeps-a-definition.md)
 - [A host whose address answers is confirmed off](host-that-answers-is-confirmed-off.md)
+- [A libvirtd that starts long after the boot autostarts a second copy](late-libvirtd-autostarts-on-an-old-answer.md)
+- [A lockspace for logical volumes passes for a lock on any block device](lockspace-of-other-devices-passes-for-a-lock.md)
 - [A lost host returns, and Gangway starts a domain there that runs elsewhere](returning-host-starts-a-second-copy.md)
 - [A rebooted host starts a domain that runs on a silent host](rebooted-host-starts-a-copy-beside-a-silent-host.md)
 - [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
@@ -274,6 +281,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A look at a file that fails counts as "there is none"](failed-look-counts-as-no-file.md)
 - [A lost source's accepted migration later unplugs the evacuated guest](nova-lost-source-leaves-an-accepted-migration.md)
 - [A move fills the unplugged part of a virtio-mem device in huge pages or a private memfd](move-fills-unplugged-huge-pages.md)
+- [A move fills the untouched shared memory around each used page](move-fills-scattered-shared-memory.md)
 - [A move fills unplugged shared memory, and the kernel kills the guest](move-fills-unplugged-memory.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
 - [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
@@ -430,6 +438,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A renewed intermediate stops the store at its old date](renewed-intermediate-stops-the-store.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
 - [A replacement at a new address never joins, and nothing says why](member-with-another-addresses-certificate-never-joins.md)
+- [A restore shuts out a host that was reinstalled after the backup](restore-shuts-out-a-reinstalled-host.md)
 - [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [A slip in a restore makes three stores, which are called healthy](separate-stores-are-called-healthy.md)
 - [A supervisor that is killed as its member catches up loses its vote](supervisor-killed-as-its-member-catches-up-loses-its-vote.md)
@@ -583,6 +592,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A mistyped drain exits with 0, and a dry run uncordons](mistyped-command-exits-with-0.md)
+- [A new coordinator forgets a silent host that last ran domains](new-coordinator-forgets-a-host-that-ran-domains.md)
 - [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
 - [A rack is called safe while the spare copy of a committed move is paused there](safe-with-a-spare-copy-left.md)
 - [A rack is called safe with a member of the store whose control daemon has never run](member-without-settings-is-in-no-rack.md)
@@ -676,6 +686,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain is shut down because the host that could run it is cordoned](cordon-gets-a-movable-domain-shut-down.md)
 - [A domain loses its autostart to an old definition or an old list](sighting-drops-an-autostart.md)
+- [A domain moves to a host whose QEMU cannot enter its disk's folder](qemu-cannot-enter-the-new-folder.md)
 - [A domain named `R&D` is never taken up](name-with-an-ampersand-is-never-taken-up.md)
 - [A domain on a pool's volume can neither move nor be restarted after a snapshot](backing-volume-keeps-a-domain-in-place.md)
 - [A domain that has a snapshot is never restarted on another host](domain-with-a-snapshot-is-never-restarted.md)
@@ -688,6 +699,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A drain exits with 0 although a domain that it has moved went down](drain-misses-a-loss-at-its-destination.md)
 - [A drain says nothing of a moved domain whose destination has fallen silent](drain-omits-a-domain-on-a-silent-destination.md)
+- [A failed restart takes a dead host's domain off the list](failed-restart-takes-a-domain-off-the-list.md)
 - [A full disk leaves an empty hook, and no domain starts on that host](full-disk-leaves-a-hook-that-stops-every-start.md)
 - [A guest is shut down after its drain was cancelled](guest-is-shut-down-after-a-cancel.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
@@ -780,6 +792,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Copies of local disks make other domains' pauses too long](copies-of-disks-lengthen-the-pause.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
+- [Staged disks stay while a guest's disk finds no room](staged-disks-stay-on-a-full-disk.md)
 - [The upgrade leaves a booting domain paused, and `vm settle` says that it runs](upgrade-leaves-a-booting-domain-paused.md)
 - [Untouched memory lengthens the pause, until the guest is refused](untouched-memory-lengthens-the-pause.md)
 - [`virsh migrate-setspeed` freezes a moving guest for 20 s](migrate-setspeed-freezes-a-moving-guest.md)
@@ -845,6 +858,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a SIGHUP, orders wait a minute for a preparation that its destination has lost](nova-sighup-ends-notices-of-lost-preparations.md)
 - [After a drain, an instance with a missing volume cannot be deleted](nova-missing-volume-blocks-every-order.md)
 - [After a restore, a deleted domain keeps its former host unsafe for good](deleted-domain-keeps-its-source-unsafe.md)
+- [An empty terabyte of qcow2 passes the dry run, and stalls its drain](large-qcow2-tables-stall-a-drain.md)
 - [An instance takes no order for as long as Neutron or Cinder fails its repair](nova-failing-service-holds-every-order.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An optional volume of a stopped pool keeps a domain in place](stopped-pool-keeps-a-domain-in-place.md)
@@ -926,6 +940,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A file's name in Latin-1 silences its host](file-name-in-latin1-silences-its-host.md)
 - [A finished drain forgets which domains it left behind](finished-drain-forgets-its-inactive-domains.md)
 - [A finished drain is not safe for a moment, as another one opens](finished-drain-is-not-safe-as-another-opens.md)
+- [A finished move says that a healthy host has not answered, while its guest moves again](look-loses-a-guest-that-moves-on.md)
 - [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
@@ -961,6 +976,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A paused drain makes another refuse guests](paused-drain-keeps-its-room.md)
 - [A pinned guest's memory arrives on the wrong NUMA node](memory-arrives-on-the-wrong-numa-node.md)
+- [A plan counts no bytes for disks that are not staged](plan-counts-unstaged-disks-as-staged.md)
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
 - [A plan's time and a drain's progress leave out local files](plan-and-progress-leave-out-local-files.md)
 - [A port that is deleted while a move is prepared puts its instance in ERROR](nova-deleted-port-puts-an-instance-in-error.md)
@@ -986,6 +1002,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A resent `vm forget` forgets a later domain of the same name](resent-forget-forgets-a-later-domain.md)
+- [A resize at the start of a move is blamed on the version of QEMU](early-resize-is-blamed-on-qemu.md)
 - [A restart of virtnetworkd bars its host](restart-of-virtnetworkd-bars-the-host.md)
 - [A return after a restore omits guests](return-after-a-restore-omits-guests.md)
 - [A return exits with 0 although a running guest stays away](return-exits-0-though-a-running-guest-stays-away.md)
@@ -1023,6 +1040,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
 - [After a restart, a staged guest of zeros is said to have lost pages](restart-calls-a-guest-of-zeros-lost.md)
+- [After a restore, a domain that runs on a silent host is called down](restored-roster-calls-a-running-domain-down.md)
 - [An IPv6 address passes `--check`, and the daemon then cannot use it](ipv6-passes-the-check-and-does-not-work.md)
 - [An aborted move leaves a backing file in the way of its own domain](aborted-move-leaves-a-backing-file-in-the-way.md)
 - [An empty filter in a URL lists every guest](empty-filter-in-a-url-lists-every-guest.md)
@@ -1037,6 +1055,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An unfinished Prepare is taken for a definition](unfinished-prepare-is-taken-for-a-definition.md)
 - [An unknown label takes a domain out of its group](unknown-label-takes-a-domain-out-of-its-group.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
+- [An upgrade makes an open drain forget a domain that went down](upgrade-makes-a-drain-forget-a-lost-domain.md)
 - [Beside 16 stagings, a drain has no history](history-is-empty-beside-sixteen-stagings.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Events name nobody for an administrator whose name is a BMPString](name-that-is-not-utf8-is-lost.md)
@@ -1159,6 +1178,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
 - [A lower cap is acknowledged, and a rack that is cut off from the coordinator passes it](lowered-cap-does-not-reach-a-rack.md)
 - [A lower cap is acknowledged, and a staging between two silent racks passes it](staging-passes-a-lowered-cap-in-silent-racks.md)
+- [A lower cap is acknowledged, and the grants of the old cap then pass it](lowered-cap-is-passed-after-the-reply.md)
 - [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - [A member of the store that was away briefly passes the cap](short-absence-of-a-member-passes-the-cap.md)
 - [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
@@ -1215,6 +1235,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A test's supervisor starts before its run directory exists](a-supervisor-starts-before-its-run-directory-exists.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)
 - [The audit finds pages that no mirror has kept](audit-finds-pages-that-no-mirror-kept.md)
+- [The checker objects when a finished move looks at its guests again](checker-forbids-a-fresh-look.md)
 - [The coordinator takes its own write for somebody else's](write-is-beaten-by-its-own-twin.md)
 - [The lab's faults miss nova-compute with libvirt 11.3](nova-faults-miss-under-an-overlay.md)
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)

@@ -16,7 +16,18 @@ Each cloud had six cores, and each case ran once. `faults.py` had the seed 0.
 
 ## Each operation
 
-`tests/nova/operations.py` gives 15 operations to 15 instances, in 15 cases. **It has never passed whole.** All runs had libvirt 9.0.
+`tests/nova/operations.py` gives 15 operations to 15 instances, in 15 cases. All runs had libvirt 9.0.
+
+| cores | code | result |
+|---|---|---|
+| 7 | the driver and the test of 3f2dd746, with the programs of afc02fca | **all 15 passed**, in one run |
+| 4 | afc02fca | 10 passed, in 32 minutes |
+
+Two of those five failures were the test's. Its instances move in both directions, so a fault at the destinations had killed an instance's source, and with it a call.
+In two, a port's attachment passed Nova's timeout of 60 s. It waited about 20 s each for the preparation, the rollback and its own work, while the lab's one Neutron worker served 15 instances on busy cores. The ports that came late then failed a fifth case.
+On seven cores the slowest such attachment took 45 s. So this test needs more than four cores, and [that limit](../docs/nova.md#limits) is still there.
+
+These are the earlier runs:
 
 | cases | code | result |
 |---|---|---|

@@ -14,6 +14,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `81d32aa7` | 3,430 | 0 | 22 |
 | `afc02fca`, on the machine that gates `main` | 3,428 | 2 | 24 |
 | `05d4099b` | 3,469 | 0, but clang-tidy objected to one line | 23 |
+| `6cae3ed4` | 3,498 | 1 | 23 |
 
 | test | cause | by chance? | cure |
 |---|---|---|---|
@@ -26,6 +27,7 @@ Each full run of `.ci/run` in a fresh clone, on 32 otherwise idle cores. A run t
 | `Simulator.Administrators`, seed 79 | An owner started a domain on a host that had been called safe. The audit allowed that, but not the autostart that Gangway later made up for | the same | It judges that start by what the host had before it |
 | `resends/isolating_a_staged_domain…` | It took for granted that the larger of two domains moves first | yes | A hook holds the second until the first has moved |
 | `test_an_event_tells…[destroy]` | [A bug of the product](bugs/destroy-during-a-look-gives-no-event.md), in a window of a few milliseconds | yes | Fixed, with a test that forces it |
+| `test_they_go_only_where_enough_are_free` | Its dry run came a second after the destinations' boot, before one of them had given its list. That happened in 5 of 129 crowded runs | yes | It waits until a domain on each destination is listed |
 
 ## Disturbed runs
 

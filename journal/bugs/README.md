@@ -799,6 +799,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- **Open:** [A pause waits for a round of the disks that waits for the pause](pause-waits-for-a-round-that-waits-for-it.md)
 - **Open:** [An overloaded host passes the limit of a pause](overloaded-host-passes-the-pause-limit.md)
 - [A KVM domain that has arrived suspended cannot move again](suspended-kvm-arrival-cannot-move-again.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)

@@ -60,7 +60,11 @@ def test_they_go_only_where_enough_are_free(pool, lab):
     show_own_pools(lab, fleet, {SOURCE: 0, "r02-h01": 15, "r02-h02": 47})
     for name, backing in BACKINGS.items():  # each takes 16 pages
         fleet.start(SOURCE, name, f"<memoryBacking>{backing}</memoryBacking>")
-    fleet.wait_until_listed(dict.fromkeys(BACKINGS, SOURCE))
+    # A host is live before its first list has come, and only that list has its pools.
+    residents = {f"on-{host}": host for host in ("r02-h01", "r02-h02")}
+    for name, host in residents.items():
+        fleet.start(host, name)
+    fleet.wait_until_listed(dict.fromkeys(BACKINGS, SOURCE) | residents)
     moves = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))["moves"]
     assert sorted(move["destination"] for move in moves) == ["", "r02-h02", "r02-h02"]
     assert "of huge pages left" in moves[-1]["refused"]
@@ -73,5 +77,6 @@ def test_they_go_only_where_enough_are_free(pool, lab):
 
     wait_for(has_noticed)
     fleet.drain("r01")
-    assert sorted(fleet.running().values()) == ["r02-h01", "r02-h02", "r02-h02"]
+    homes = fleet.running()
+    assert sorted(homes[name] for name in BACKINGS) == ["r02-h01", "r02-h02", "r02-h02"]
     assert " aborted: " not in fleet.log(SOURCE)
